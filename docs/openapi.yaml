@@ -129,9 +129,17 @@ paths:
   /v1/blobs/{sha256}:
     parameters:
       - $ref: "#/components/parameters/Sha256"
+    get:
+      operationId: downloadUpload
+      summary: A blob that this node has, such as one of a planned job's `model_description`.
+      responses:
+        "200":
+          description: The bytes, verified against the digest.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: uploadBlob
-      summary: Uploads a model input of little-endian float64 values.
+      summary: Uploads a model input of little-endian float64 values, or a blob of a bundle.
       description: >
         Requires Content-Length. The node keeps the blob for 10 minutes; send the job that refers to
         it to the same node.
@@ -178,6 +186,24 @@ paths:
                 properties:
                   missing: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/models/{model_name}:
+    parameters:
+      - { name: model_name, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getRegisteredModel
+      summary: Bundles a registered model. Jobs that give its digest all get that version, or a refusal.
+      responses:
+        "200":
+          description: The bundle's digest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, sha256]
+                properties:
+                  name: { type: string }
+                  sha256: { $ref: "#/components/schemas/Sha256" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/plan:
     post:
       operationId: planJobs
@@ -187,6 +213,10 @@ paths:
           in: query
           description: With 0, no solver is timed and no duration is predicted.
           schema: { type: integer, enum: [0, 1], default: 1 }
+        - name: job
+          in: query
+          description: 1 adds `details` to each job.
+          schema: { type: integer, enum: [0, 1], default: 0 }
       requestBody:
         required: true
         content:
@@ -320,6 +350,37 @@ paths:
           description: The run, with its outcome.
           content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/model:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    post:
+      operationId: attachModel
+      summary: Gives a bundle to a plug-in's run that an earlier release stored without one.
+      description: >
+        The node first solves the run's last saved slice, and answers 409 unless the bits are equal.
+        Repeat the request at the same node while `attached` is false.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                model_bundle: { $ref: "#/components/schemas/ModelBundle" }
+      responses:
+        "200":
+          description: Once the bundle is attached, also the run's status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run_id, attached]
+                additionalProperties: true
+                properties:
+                  run_id: { $ref: "#/components/schemas/RunId" }
+                  attached: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/runs/{run_id}/slices:
     parameters:
       - $ref: "#/components/parameters/RunId"
@@ -346,7 +407,7 @@ paths:
       - $ref: "#/components/parameters/Sha256"
     get:
       operationId: downloadBlob
-      summary: A saved output, start state or input of the run, as little-endian float64.
+      summary: A saved output, start state or input of the run, as little-endian float64, or a blob of its model.
       description: A node that has no copy first fetches one, so a holder answers soonest.
       parameters:
         - name: size_bytes
@@ -459,7 +520,7 @@ components:
         bad_links:
           type: boolean
           description: The node takes no work, because most of its links are broken or very slow.
-        models: { $ref: "#/components/schemas/Strings", description: Each is NAME@VERSION. }
+        models: { $ref: "#/components/schemas/Strings", description: NAME@VERSION of the built-in model; the names of the registered ones. }
         allow_job_code: { type: boolean, description: It runs bundles that clients upload. }
         bundle_runtimes:
           $ref: "#/components/schemas/Strings"
@@ -534,12 +595,6 @@ components:
           minimum: 1
           maximum: 2
           description: Set in a run's job if a client that does not know it would misread the output. Not stored.
-        expected_model_id:
-          type: string
-          description: The job is refused unless this is its model's entry in the node's `models`. Not stored.
-        expected_data_files:
-          type: string
-          description: Set by the client for a perturbed initial state. The job is refused if the node's model reads other data files. Not stored.
         optional_model_keys:
           type: array
           items: { type: string }
@@ -791,7 +846,7 @@ components:
         jobs: { type: array, items: { $ref: "#/components/schemas/PlannedJob" } }
         duration_s: { type: number, description: Until the last of these jobs ends. }
         expected_finish_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
-        storage_bytes: { type: integer }
+        storage_bytes: { type: integer, description: "That of the jobs, and the copies of their inputs and bundles." }
         free_disk_bytes: { type: integer }
         solve_slots: { type: integer }
         active_run_count: { type: integer }
@@ -804,6 +859,8 @@ components:
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number }
         storage_bytes: { type: integer }
+        bundle_bytes: { type: integer, description: One copy of its bundle. }
+        details: { type: object, description: "With `job=1`, the fields that it adds to a run's status." }
         result_bytes: { type: integer, description: One copy of every slice's end state. }
         serial_duration_s: { type: number }
         idle_duration_s: { type: number, description: If it had the cluster to itself. }

@@ -40,8 +40,8 @@ port=$((20000 + 2 * (SLURM_JOB_ID % 5000)))
 api_port=$((port + 1))
 read -ra init_options <<< "${PARAREAL_INIT_OPTIONS:-}"
 parareal cluster init --directory "$cluster_directory" --data-directory data --port "$port" \
-  --api-port "$api_port" --solve-slots "$SLURM_CPUS_PER_TASK" "${init_options[@]}" "${hosts[@]}" \
-  > /dev/null
+  --api-port "$api_port" --solve-slots "$SLURM_CPUS_PER_TASK" --allow-job-code \
+  "${init_options[@]}" "${hosts[@]}" > /dev/null
 export PARAREAL_CONFIG=$cluster_directory/client.toml
 # A cluster is founded only once all its seeds answer, so this script's host is the only seed.
 seed_host=${hosts[0]}

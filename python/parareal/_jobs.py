@@ -9,7 +9,9 @@ from typing import Any
 
 from parareal.errors import RefusedError
 
-_PATH_KEY_PATTERN = re.compile(r"(ensemble\.values\.)?(continue_from|model\.inputs\..+)\.path")
+_PATH_KEY_PATTERN = re.compile(
+    r"(ensemble\.values\.)?((continue_from|model\.inputs\..+)\.path|model\.source)"
+)
 
 
 def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
@@ -25,8 +27,18 @@ def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
 def needs_executable(job: Mapping[str, Any]) -> bool:
     """Whether the job refers to files or to an earlier run, or is an ensemble."""
     model = job.get("model")
-    has_files = isinstance(model, dict) and ("inputs" in model or "region" in model)
+    has_files = isinstance(model, dict) and (
+        "inputs" in model or "region" in model or isinstance(model.get("source"), str)
+    )
     return has_files or "continue_from" in job or "ensemble" in job
+
+
+def names_plugin(job: Mapping[str, Any]) -> bool:
+    """Whether the job's model may be in this host's model directory."""
+    model = job.get("model")
+    if not isinstance(model, dict) or "model_bundle" in job or "predecessor_run_id" in job:
+        return False
+    return bool(model.get("name", "ocean-heat") != "ocean-heat")
 
 
 def format_job_file(job: dict[str, Any]) -> str:

@@ -10,7 +10,7 @@ from typing import Any
 
 from parareal._config import read_config
 from parareal._executable import Executable, get_executable_name
-from parareal._jobs import format_job_file, needs_executable, normalize_job
+from parareal._jobs import format_job_file, names_plugin, needs_executable, normalize_job
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
@@ -119,7 +119,8 @@ class Client:
         self, job: dict[str, Any], request_id: str | None, allows_ensemble: bool
     ) -> list[dict[str, Any]]:
         if needs_executable(job) or (
-            request_id is None and self._executable.is_installed() and self._has_dead_node()
+            self._executable.is_installed()
+            and (names_plugin(job) or (request_id is None and self._has_dead_node()))
         ):
             with tempfile.TemporaryDirectory() as directory:
                 path = Path(directory, "job.toml")

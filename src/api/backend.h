@@ -73,12 +73,19 @@ class Backend {
   // Passes `request` to Node::handle_client_request.
   virtual void send_request(const pb::ClientRequest& request,
                             std::function<void(pb::ClientResponse)> callback) = 0;
-  // Creates the model in a worker process and applies complete_problem. Fails with kInvalidArgument
-  // if the model is unknown or refuses the job, or if an input blob is not in the store.
-  // With `describes_initial_state`, the fingerprint is that of SolverProbe::describe_initial_state,
-  // unless that fails.
-  virtual void complete_problem(const pb::Problem& problem, bool describes_initial_state,
+  // Completes model.bundle, or creates it from the registered model of that name. On success it is
+  // unpacked, and its blobs are retained like uploads. Fails with kInvalidArgument if this node may
+  // not run it, or if no live node has one of its blobs.
+  virtual void resolve_bundle(const pb::ModelSpecification& model,
+                              Callback<pb::ModelBundle> callback) = 0;
+  // Applies resolve_bundle to a plug-in, creates the model in a worker process and applies
+  // complete_problem. Fails with kInvalidArgument if the model is unknown or refuses the job, or if
+  // an input blob is not in the store. The description's blobs are retained like uploads.
+  virtual void complete_problem(const pb::Problem& problem,
                                 Callback<CompletedProblem> callback) = 0;
+  // Runs `task` without a solve slot or artificial cost. Requires its inputs, and those of `job`.
+  virtual void solve_task(const pb::Job& job, const pb::Task& task,
+                          Callback<pb::TaskResult> callback) = 0;
   // Times the solvers of `job`, whose problem is complete, in a worker process of this node.
   virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;
   virtual CostSnapshot get_cost_snapshot() const = 0;

@@ -7,6 +7,7 @@
 
 #include "api/job_validator.h"
 #include "api/message.h"
+#include "api/model_attacher.h"
 #include "api/node_client.h"
 #include "api/predecessor_reader.h"
 #include "api/workload.h"
@@ -28,6 +29,7 @@ struct Service {
   Workload workload{backend, schedule};
   JobValidator validator{backend};
   PredecessorReader predecessors{backend};
+  ModelAttacher attacher{backend};
   ServerStatistics statistics{};
 };
 
@@ -36,9 +38,12 @@ struct Service {
 using Endpoint = Result<void>(Service& service, const Request& request, const Responder& respond);
 
 // job_endpoints.cpp
-Endpoint submit_run, plan_jobs, renew_uploads;
+Endpoint submit_run, plan_jobs, renew_uploads, download_upload;
+// model_endpoints.cpp
+Endpoint get_registered_model, attach_model;
 // run_endpoints.cpp
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
+Result<std::string> get_run_id(const Request& request);
 // node_endpoints.cpp
 Endpoint get_health, get_cluster, set_node_mode, get_drain_status, get_trace;
 // Fails with kUnavailable if nodes that did not contribute to `list` may have created a run.

@@ -21,8 +21,17 @@ class FakeBackend final : public Backend {
     callback(answer_request(request));
   }
 
-  void complete_problem(const pb::Problem& problem, bool /*describes_initial_state*/,
-                        Callback<CompletedProblem> callback) override {
+  void resolve_bundle(const pb::ModelSpecification& /*model*/,
+                      Callback<pb::ModelBundle> callback) override {
+    callback(Error{ErrorCode::kInvalidArgument, "unknown model"});
+  }
+
+  void solve_task(const pb::Job& /*job*/, const pb::Task& /*task*/,
+                  Callback<pb::TaskResult> callback) override {
+    callback(Error{ErrorCode::kUnavailable, "this backend has no workers"});
+  }
+
+  void complete_problem(const pb::Problem& problem, Callback<CompletedProblem> callback) override {
     if (defers_validations) return deferred_validations.push_back(std::move(callback));
     if (problem.model().name() != get_test_model().name) {
       return callback(Error{ErrorCode::kInvalidArgument, "unknown model"});

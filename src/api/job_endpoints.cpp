@@ -14,6 +14,7 @@
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "protocol/record/job_identity.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
@@ -79,6 +80,8 @@ void submit_complete_job(Service& service, const Submission& submission, const p
       request.mutable_submit()->add_defaulted_parameter_keys(parameter.key());
     }
   }
+  if (!submission.submitted_model.has_bundle())
+    request.mutable_submit()->add_defaulted_parameter_keys(kDefaultedBundleKey);
   for (const std::string& assignment : *submission.omitted_defaults)
     request.mutable_submit()->add_defaulted_parameter_keys(assignment);
   const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {
@@ -260,6 +263,28 @@ Result<void> renew_uploads(Service& service, const Request& request, const Respo
   return {};
 }
 
+Result<void> download_upload(Service& service, const Request& request, const Responder& respond) {
+  JsonReader path(request.path_parameters, "the path");
+  const Digest digest = path.get_digest("sha256");
+  RETURN_IF_ERROR(path.get_result());
+  pb::ClientRequest node_request;
+  node_request.mutable_renew_uploads()->add_digests(digest);
+  const auto handle_content = [respond](Result<BlobContent> content) {
+    if (!content) return respond(Error{ErrorCode::kUnavailable, content.error().message});
+    respond(Response{200, "application/octet-stream", {}, *std::move(content)});
+  };
+  const auto handle_answer = [&service, digest, respond,
+                              handle_content](const pb::ClientResponse& answer) {
+    if (answer.missing_digests().empty())
+      return service.backend.read_blob(digest, kMaxBlobSizeBytes, handle_content);
+    respond(
+        make_error(ErrorCode::kNotFound, "this node has no blob sha256={}", format_hex(digest)));
+  };
+  send_node_request(service.backend, node_request,
+                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  return {};
+}
+
 Result<void> plan_jobs(Service& service, const Request& request, const Responder& respond) {
   const Result<json> body = parse_json(request.body);
   RETURN_IF_ERROR(body);
@@ -268,7 +293,7 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
   const PlanOptions options{query.get_integer("sample", 0, 1, 1) == 1,
-                            plan->peer_serial_durations_s};
+                            plan->peer_serial_durations_s, query.get_integer("job", 0, 1, 0) == 1};
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <csignal>
-#include <set>
 
 #include "api/limits.h"
 #include "api/node_client.h"
 #include "job/job_conditions.h"
-#include "scheme/model/model_instance.h"
-#include "scheme/problem/state_variables.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::api {
 namespace {
@@ -34,16 +31,18 @@ Result<CompletedProblem> check_slots_per_solve(CompletedProblem completed,
 }
 
 // An error that another node may not have is kUnavailable, so that the client fails over.
-Error attribute_validation_error(const Error& error, const std::string& model_name,
+Error attribute_validation_error(const Error& error, const pb::ModelSpecification& model,
                                  const pb::ClusterStatus& cluster) {
   const auto self =
       std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
   if (self == cluster.members().end()) return error;
   const bool is_exhausted = error.code == ErrorCode::kResourceExhausted;
   const auto has_model = [&](const pb::MemberStatus& member) {
-    return std::ranges::any_of(member.models(), [&](const std::string& model_id) {
-      return model_id.starts_with(model_name + '@');
-    });
+    if (model.bundle().blobs().has_root() &&
+        std::ranges::any_of(member.bundle_runtimes(), is_uploaded_runtime))
+      return true;
+    return !member.bundle_runtimes().empty() &&
+           std::ranges::count(member.models(), model.name()) > 0;
   };
   const auto is_better = [&](const pb::MemberStatus& member) {
     return &member != &*self && member.is_alive() && member.model_faults().empty() &&
@@ -63,22 +62,18 @@ Error attribute_validation_error(const Error& error, const std::string& model_na
 }
 
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
-                                const Callback<CompletedProblem>& callback,
-                                bool describes_initial_state = false) {
-  const std::string model_name = submitted_problem.model().name();
-  backend.complete_problem(
-      submitted_problem, describes_initial_state,
-      [&backend, model_name, callback](Result<CompletedProblem> problem) {
-        if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
-        get_cluster_status(backend, [problem, model_name,
-                                     callback](const Result<pb::ClusterStatus>& cluster) {
+                                const Callback<CompletedProblem>& callback) {
+  backend.complete_problem(submitted_problem, [&backend, model = submitted_problem.model(),
+                                               callback](Result<CompletedProblem> problem) {
+    if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
+    get_cluster_status(
+        backend, [problem, model, callback](const Result<pb::ClusterStatus>& cluster) {
           if (!problem)
-            return callback(cluster
-                                ? attribute_validation_error(problem.error(), model_name, *cluster)
-                                : problem.error());
+            return callback(cluster ? attribute_validation_error(problem.error(), model, *cluster)
+                                    : problem.error());
           callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
         });
-      });
+  });
 }
 
 // `create` may require the initial state after step 0. A queued job that has none yet is then
@@ -104,80 +99,6 @@ void complete_job_problem(Backend& backend, const pb::Job& job,
   complete_and_check_problem(backend, job.problem(), handle_result);
 }
 
-bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
-  using File = pb::ModelFingerprint::File;
-  return std::ranges::any_of(left.data_files(), [&](const File& file) {
-    // A cache may differ in a timestamp.
-    if (file.is_written() || file.is_solver_output() || file.source_hash() != 0) return false;
-    const auto other = std::ranges::find(right.data_files(), file.path_hash(), &File::path_hash);
-    return other != right.data_files().end() && other->content_hash() != file.content_hash();
-  });
-}
-
-// The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
-double compute_median_magnitude(std::span<const double> values) {
-  std::set<double> magnitudes;
-  for (const double value : values) {
-    if (std::isfinite(value)) magnitudes.insert(std::abs(value));
-  }
-  return magnitudes.empty() ? 0 : *std::next(magnitudes.begin(), (std::ssize(magnitudes) - 1) / 2);
-}
-
-// Covers files that are not traced or not in the model directory. Two hosts' mathematical libraries
-// may differ in the last bits.
-bool has_other_state_samples(const pb::ModelFingerprint& expected, const CompletedProblem& actual) {
-  const pb::ModelFingerprint& fingerprint = actual.state_description.fingerprint();
-  const std::span<const double> left(expected.state_samples().data(),
-                                     expected.state_samples_size());
-  const std::span<const double> right(fingerprint.state_samples().data(),
-                                      fingerprint.state_samples_size());
-  if (left.empty() || right.empty()) return false;
-  if (left.size() != right.size()) return true;
-  const std::vector<VariableSpan> variables = list_variable_spans(
-      actual.problem, actual.problem.state_size_bytes() / int64_t{sizeof(double)});
-  std::vector<double> magnitudes;  // Of each sample's variable.
-  const auto add_magnitudes = [&](size_t sample_count) {
-    const std::span<const double> rest = right.subspan(magnitudes.size());
-    const std::span<const double> samples = rest.first(std::min(sample_count, rest.size()));
-    magnitudes.insert(magnitudes.end(), samples.size(), compute_median_magnitude(samples));
-  };
-  for (const VariableSpan& variable : variables)
-    add_magnitudes(count_state_samples(variable.value_count, std::ssize(variables)));
-  add_magnitudes(right.size());
-  for (size_t index = 0; index < left.size(); ++index) {
-    const double tolerance = 1e-6 * std::abs(left[index]) + 1e-9 * magnitudes[index];
-    const bool is_close = std::isfinite(left[index])
-                              ? std::abs(left[index] - right[index]) <= tolerance
-                              : !std::isfinite(right[index]);
-    if (!is_close) return true;
-  }
-  return false;
-}
-
-// Clears the expected_data_files of `job`, which outlives `callback`, if they match. A model may
-// read the file of its initial state only if the job gives no such state.
-void check_files_and_complete(Backend& backend, pb::Job& job,
-                              const Callback<CompletedProblem>& callback) {
-  if (!job.has_expected_data_files()) return complete_job_problem(backend, job, callback);
-  pb::Problem problem = job.problem();
-  problem.mutable_model()->clear_inputs();
-  for (const pb::ModelInput& input : job.problem().model().inputs()) {
-    if (input.name() != kInitialStateInputName) *problem.mutable_model()->add_inputs() = input;
-  }
-  complete_and_check_problem(
-      backend, problem,
-      [&backend, &job, callback](const Result<CompletedProblem>& result) {
-        if (!result && result.error().code != ErrorCode::kInvalidArgument) return callback(result);
-        const pb::ModelFingerprint& expected = job.expected_data_files();
-        if (result && !has_edited_data_file(expected, result->state_description.fingerprint()) &&
-            !has_other_state_samples(expected, *result)) {
-          job.clear_expected_data_files();
-        }
-        complete_job_problem(backend, job, callback);
-      },
-      /*describes_initial_state=*/true);
-}
-
 }  // namespace
 
 void JobValidator::complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
@@ -197,10 +118,10 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    check_files_and_complete(backend_, batch->jobs[batch->completed_count],
-                             [this, batch](Result<CompletedProblem> problem) {
-                               handle_result(batch, std::move(problem));
-                             });
+    complete_job_problem(backend_, batch->jobs[batch->completed_count],
+                         [this, batch](Result<CompletedProblem> problem) {
+                           handle_result(batch, std::move(problem));
+                         });
   }
 }
 
@@ -219,6 +140,8 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
     pb::Job& job = batch->jobs[batch->completed_count++];
     *job.mutable_problem() = std::move(problem->problem);
     *job.mutable_state_description() = std::move(problem->state_description);
+    if (auto& description = problem->model_description)
+      *job.mutable_model_description() = *std::move(description);
     if (batch->completed_count == batch->jobs.size()) {
       batch->callback(std::move(batch->jobs));
     } else {
@@ -226,6 +149,13 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
     }
   }
   start_validations();
+}
+
+void attribute_model_error(Backend& backend, const pb::ModelSpecification& model,
+                           const Error& error, const std::function<void(Error)>& callback) {
+  get_cluster_status(backend, [model, error, callback](const Result<pb::ClusterStatus>& cluster) {
+    callback(cluster ? attribute_validation_error(error, model, *cluster) : error);
+  });
 }
 
 bool is_worker_killed(const Error& error) {

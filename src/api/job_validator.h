@@ -39,6 +39,10 @@ class JobValidator {
   size_t running_count_ = 0;
 };
 
+// Passes `error` to `callback`, as kUnavailable if another node may accept `model`.
+void attribute_model_error(Backend& backend, const pb::ModelSpecification& model,
+                           const Error& error, const std::function<void(Error)>& callback);
+
 // Whether the validation worker died of a signal that usually comes from outside the job.
 bool is_worker_killed(const Error& error);
 

@@ -2,7 +2,11 @@
 
 #include <algorithm>
 
+#include "api/status_json.h"
+#include "common/limits.h"
 #include "job/scheme_json.h"
+#include "protocol/blobs/job_blobs.h"
+#include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/scheme_description.h"
 
@@ -48,20 +52,35 @@ json format_planned_job(const pb::Job& job, const RunForecast& run) {
           {"work_ratio", run.work_ratio},
           {"result_bytes", run.result_size_bytes},
           {"storage_bytes", run.storage_size_bytes},
+          {"bundle_bytes", count_bundle_bytes(job.problem())},
           {"warnings", get_problem_warnings(job.problem())}};
+}
+
+// Each holder of a run's record stores its inputs and its bundle, but a node stores a blob once.
+int64_t estimate_job_blob_bytes(std::span<const ForecastInput> inputs, int node_count) {
+  std::map<std::pair<Digest, int64_t>, int> job_counts;
+  for (const ForecastInput& input : inputs) {
+    for (const JobBlob& entry : list_job_blobs(input.job))
+      ++job_counts[{entry.blob.digest(), entry.blob.size_bytes()}];
+  }
+  int64_t size_bytes = 0;
+  for (const auto& [blob, job_count] : job_counts)
+    size_bytes += blob.second * std::min(node_count, job_count * kMaxRecordHolderCount);
+  return size_bytes;
 }
 
 // `samples` is empty if none was requested.
 json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
-                 const WorkloadForecast& forecast) {
+                 const WorkloadForecast& forecast, bool includes_jobs) {
   // Each job's finish depends on the work of all.
   const bool is_measured = std::ranges::all_of(forecast.additional_runs, &RunForecast::is_measured);
   json planned_jobs = json::array();
-  int64_t storage_bytes = 0;
+  int64_t storage_bytes = estimate_job_blob_bytes(inputs, forecast.node_count);
   for (size_t index = 0; index < inputs.size(); ++index) {
     const RunForecast& run = forecast.additional_runs[index];
     storage_bytes += run.storage_size_bytes;
     json& job = planned_jobs.emplace_back(format_planned_job(inputs[index].job, run));
+    if (includes_jobs) job["details"] = format_job_details(inputs[index].job);
     if (is_measured) job.update(format_duration(run.remaining_s));
     if (run.is_measured) {
       job["serial_duration_s"] = run.serial_s;
@@ -87,9 +106,9 @@ void respond_with_plan(Workload& workload, const std::vector<pb::Job>& jobs,
                        const PlanOptions& options, const Responder& respond) {
   const auto handle_samples = [&workload, jobs, options, respond](const Samples& samples) {
     const auto handle_list = [&workload, inputs = make_inputs(jobs, samples, options), samples,
-                              respond](const pb::ClientResponse&) {
-      respond(
-          make_json_response(format_plan(inputs, samples, workload.predict_finish_times(inputs))));
+                              options, respond](const pb::ClientResponse&) {
+      respond(make_json_response(format_plan(inputs, samples, workload.predict_finish_times(inputs),
+                                             options.includes_jobs)));
     };
     workload.list_active_runs(forward_errors<pb::ClientResponse>(respond, handle_list));
   };

@@ -11,6 +11,7 @@ namespace parareal::api {
 struct PlanOptions {
   bool samples_solvers = true;
   std::vector<double> peer_serial_durations_s;  // Of the first job; positive.
+  bool includes_jobs = false;                   // Adds format_job_details to each planned job.
 };
 
 // `jobs` is not empty, and their problems are complete.

@@ -68,6 +68,16 @@ Result<void> check_state_step(const pb::Job& job, const pb::RunStatus& predecess
   return {};
 }
 
+// A registered bundle stays so, also once the operator has replaced its files.
+void inherit_bundle(const pb::ModelSpecification& earlier_model, pb::ModelSpecification& model) {
+  if (!earlier_model.has_bundle() || model.name() != earlier_model.name() ||
+      (model.has_bundle() && model.bundle().digest() != earlier_model.bundle().digest())) {
+    return;
+  }
+  *model.mutable_bundle() = earlier_model.bundle();
+  model.mutable_bundle()->clear_is_attached();
+}
+
 }  // namespace
 
 std::vector<double> list_total_error_bounds(const pb::RunStatus& run, double inherited_bound) {
@@ -129,8 +139,7 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   if (job.awaits_predecessor()) job.set_inherited_error_bound(job.inherited_error_bound());
   if (!predecessor) return;
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
-  job.mutable_problem()->set_inherits_thread_variables(
-      inherits_thread_variables(predecessor->job()));
+  inherit_bundle(predecessor->job().problem().model(), *job.mutable_problem()->mutable_model());
   const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));

@@ -144,14 +144,13 @@ void PredecessorReader::derive_state_description(const pb::RunStatus& run,
     };
     return send_node_request(backend_, request, handle_answer);
   }
-  backend_.complete_problem(
-      problem, /*describes_initial_state=*/false,
-      [run = run, callback, handle_error](const Result<CompletedProblem>& completed) mutable {
-        if (!completed) return handle_error(completed.error());
-        *run.mutable_job()->mutable_state_description() =
-            describe_stored_state(run.job().problem(), completed->state_description);
-        callback(std::move(run));
-      });
+  backend_.complete_problem(problem, [run = run, callback, handle_error](
+                                         const Result<CompletedProblem>& completed) mutable {
+    if (!completed) return handle_error(completed.error());
+    *run.mutable_job()->mutable_state_description() =
+        describe_stored_state(run.job().problem(), completed->state_description);
+    callback(std::move(run));
+  });
 }
 
 }  // namespace parareal::api

@@ -22,18 +22,6 @@ constexpr size_t kRunIdLength = 16;
 constexpr milliseconds kMinPollInterval{100};
 constexpr milliseconds kMaxPollInterval{1000};
 
-Result<std::string> get_run_id(const Request& request) {
-  const auto text = request.path_parameters.at("run_id").get<std::string>();
-  std::string run_id = boost::to_lower_copy(text);
-  if (run_id.size() != kRunIdLength ||
-      run_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    return make_error(ErrorCode::kNotFound,
-                      "run_id=\"{:.80}\" names no run; expected {} hexadecimal digits", text,
-                      kRunIdLength);
-  }
-  return run_id;
-}
-
 json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
   json document = format_run(run);
   const auto finish_time = forecast.finish_times_ms.find(run.run_id());
@@ -140,6 +128,18 @@ void start_download(Service& service, const BlobDownload& download) {
 }
 
 }  // namespace
+
+Result<std::string> get_run_id(const Request& request) {
+  const auto text = request.path_parameters.at("run_id").get<std::string>();
+  std::string run_id = boost::to_lower_copy(text);
+  if (run_id.size() != kRunIdLength ||
+      run_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return make_error(ErrorCode::kNotFound,
+                      "run_id=\"{:.80}\" names no run; expected {} hexadecimal digits", text,
+                      kRunIdLength);
+  }
+  return run_id;
+}
 
 void send_run_request(Service& service, const pb::ClientRequest& request,
                       const Callback<pb::ClientResponse>& callback) {

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/erase.hpp>
 #include <unordered_map>
 
+#include "job/bundle_json.h"
 #include "job/certificate_json.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
@@ -106,10 +107,7 @@ json format_run(const pb::RunStatus& run) {
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
-  if (run.has_model_bundle()) {
-    document["bundle_sha256"] = format_hex(run.model_bundle().digest());
-    document["isolation"] = get_choice_name(kIsolationNames, run.model_bundle().isolation());
-  }
+  if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
   if (run.awaits_model()) document["awaits_model"] = true;
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();

@@ -138,7 +138,8 @@ WorkloadForecast Workload::predict_finish_times(
                           active_runs_.size(),
                           {},
                           solve_slot_count_,
-                          free_disk_bytes_};
+                          free_disk_bytes_,
+                          node_count_};
   std::vector<ForecastInput> inputs;
   inputs.reserve(active_runs_.size() + additional_jobs.size());
   for (const auto& [run_id, run] : active_runs_) inputs.push_back(run.input);
@@ -205,10 +206,12 @@ void Workload::record_run_list(const pb::ClientResponse& list,
 void Workload::record_capacity(const pb::ClusterStatus& cluster) {
   solve_slot_count_ = 0;
   free_disk_bytes_ = 0;
+  node_count_ = 0;
   for (const pb::MemberStatus& member : cluster.members()) {
     if (!member.is_alive() || member.mode() != pb::NODE_MODE_ACTIVE) continue;
     solve_slot_count_ += member.solve_slot_count();
     free_disk_bytes_ += member.free_disk_bytes();
+    ++node_count_;
   }
 }
 

@@ -22,6 +22,7 @@ struct WorkloadForecast {
   std::vector<RunForecast> additional_runs;
   int solve_slot_count = 0;
   int64_t free_disk_bytes = 0;
+  int node_count = 0;
 };
 
 // A run's finish time depends on all other runs, and listing those costs one quorum read each.
@@ -72,6 +73,7 @@ class Workload {
   std::map<std::string, ActiveRun> active_runs_;
   int solve_slot_count_ = 0;
   int64_t free_disk_bytes_ = 0;
+  int node_count_ = 0;
   std::optional<std::chrono::steady_clock::time_point> last_listing_time_;
 };
 

@@ -28,8 +28,10 @@ void add_commands(Command& root) {
   add_cluster_init_command(cluster);
   add_node_mode_commands(cluster);
 
-  Command model = root.add_group("model", "Develop a model");
+  Command model = root.add_group("model", "Check, bundle or attach a model");
   add_model_check_command(model);
+  add_model_bundle_command(model);
+  add_model_attach_command(model);
 }
 
 }  // namespace

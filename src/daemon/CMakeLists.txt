@@ -1,4 +1,5 @@
-parareal_add_component(daemon DEPENDS parareal_api parareal_worker parareal_job)
+parareal_add_component(daemon DEPENDS parareal_api parareal_worker parareal_job
+                       parareal_bundle_packing)
 
 add_executable(parareald daemon_main.cpp)
 target_link_libraries(parareald PRIVATE parareal_daemon)

@@ -2,6 +2,9 @@
 
 #include <boost/asio/post.hpp>
 
+#include "scheme/selection/model_id.h"
+#include "worker/description_files.h"
+
 namespace parareal {
 namespace {
 
@@ -85,7 +88,42 @@ Result<api::BlobContent> open_verified_blob(BlobStore& store, const Result<BlobH
                           }};
 }
 
+void complete_bundled_problem(const BackendServices& services, const pb::Problem& problem,
+                              const api::Callback<CompletedProblem>& callback) {
+  const std::string path_prefix = services.store.make_temporary_path();
+  const auto handle_problem = [&services, path_prefix,
+                               callback](const Result<CompletedProblem>& completed) {
+    const auto publish_blobs = [&services, completed,
+                                callback](const Result<std::vector<BlobHandle>>& blobs) {
+      if (!blobs) return callback(Error{ErrorCode::kUnavailable, blobs.error().message});
+      for (const BlobHandle& blob : *blobs) {
+        if (const Result<void> added = services.host.handle_blob_uploaded(blob); !added)
+          return callback(added.error());
+      }
+      callback(completed);
+    };
+    const auto description = completed ? completed->model_description : std::nullopt;
+    run_file_operation(services,
+                       std::bind_front(commit_description_files, std::ref(services.store),
+                                       path_prefix, description.value_or(pb::ModelDescription())),
+                       publish_blobs);
+  };
+  services.problem_completer.complete_problem(problem, handle_problem, path_prefix);
+}
+
 }  // namespace
+
+ApiBackend::ApiBackend(BackendServices services)
+    : services_(std::move(services)),
+      task_runner_(services_.event_loop.get_executor(), services_.transfer_loop.get_executor(),
+                   services_.store, services_.worker_pool, /*cost_scale=*/0,
+                   {std::bind_front(&ApiBackend::finish_task, this),
+                    [this](TaskId task_id, TaskFailure failure, const std::string& message) {
+                      finish_task(task_id, Error{failure == TaskFailure::kLocal
+                                                     ? ErrorCode::kUnavailable
+                                                     : ErrorCode::kInvalidArgument,
+                                                 message});
+                    }}) {}
 
 bool ApiBackend::is_ready() const { return services_.host.is_ready(); }
 
@@ -94,10 +132,43 @@ void ApiBackend::send_request(const pb::ClientRequest& request,
   services_.host.handle_client_request(request, std::move(callback));
 }
 
-void ApiBackend::complete_problem(const pb::Problem& problem, bool describes_initial_state,
+void ApiBackend::complete_problem(const pb::Problem& problem,
                                   api::Callback<CompletedProblem> callback) {
-  services_.problem_completer.complete_problem(problem, std::move(callback),
-                                               describes_initial_state);
+  if (has_proved_model(problem))
+    return services_.problem_completer.complete_problem(problem, std::move(callback));
+  resolve_bundle(problem.model(), [this, bundled_problem = problem, callback = std::move(callback)](
+                                      const Result<pb::ModelBundle>& bundle) mutable {
+    if (!bundle) return callback(bundle.error());
+    *bundled_problem.mutable_model()->mutable_bundle() = *bundle;
+    complete_bundled_problem(services_, bundled_problem, callback);
+  });
+}
+
+void ApiBackend::sample_solvers(const pb::Job& job, api::Callback<SolverSample> callback) {
+  if (has_proved_model(job.problem())) return services_.sample_job(job, callback);
+  if (lacks_bundle(job.problem()))
+    return callback(make_error(ErrorCode::kConflict, "the run has no bundle"));
+  resolve_bundle(job.problem().model(), [this, bundled_job = job, callback = std::move(callback)](
+                                            const Result<pb::ModelBundle>& bundle) mutable {
+    if (!bundle) return callback(bundle.error());
+    *bundled_job.mutable_problem()->mutable_model()->mutable_bundle() = *bundle;
+    services_.sample_job(bundled_job, callback);
+  });
+}
+
+void ApiBackend::solve_task(const pb::Job& job, const pb::Task& task,
+                            api::Callback<pb::TaskResult> callback) {
+  task_callbacks_.emplace(++last_task_id_, std::move(callback));
+  task_runner_.start_task(last_task_id_, std::make_shared<pb::Job>(job), task);
+}
+
+void ApiBackend::finish_task(TaskId task_id, const Result<pb::TaskResult>& result) {
+  // The Node removes only the blobs that it knows.
+  for (int index = 0; result && index < result->outputs_size(); ++index) {
+    if (const BlobHandle blob = services_.store.find(result->outputs(index).digest()))
+      std::ignore = services_.host.handle_blob_uploaded(blob);
+  }
+  task_callbacks_.extract(task_id).mapped()(result);
 }
 
 Result<std::unique_ptr<api::BlobUpload>> ApiBackend::create_blob_upload(const Digest& digest,

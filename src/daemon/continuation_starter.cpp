@@ -22,6 +22,13 @@ Result<pb::Job> resolve_initial_state(pb::Job job, const pb::RunStatus& predeces
   return parse_job(format_submittable_job(std::move(job)));
 }
 
+// A run that an earlier release queued gets the problem digest that the release would give it.
+void copy_release_fields(const pb::Problem& queued_problem, pb::Problem& problem) {
+  if (!queued_problem.model().bundle().is_attached()) return;
+  problem.mutable_model()->set_coarse_version(queued_problem.model().coarse_version());
+  problem.set_inherits_thread_variables(queued_problem.inherits_thread_variables());
+}
+
 }  // namespace
 
 ContinuationStarter::ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend)
@@ -113,6 +120,9 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
   }
   job->set_predecessor_error_bound(*bound);
   api::apply_predecessor(*predecessor, *job);
+  if (const pb::ModelSpecification& model = run.job().problem().model(); model.has_bundle())
+    *job->mutable_problem()->mutable_model()->mutable_bundle() = model.bundle();
+  copy_release_fields(run.job().problem(), *job->mutable_problem());
   if (run.job().has_state_description())
     *job->mutable_state_description() = run.job().state_description();
   fetch_inputs(run.run_id(), *job, /*input_index=*/0);
@@ -122,15 +132,9 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
                                        int input_index) {
   const auto& inputs = job.problem().model().inputs();
   if (input_index == inputs.size()) {
-    const auto handle_jobs = [this, run_id, has_description = job.has_state_description()](
-                                 Result<std::vector<pb::Job>> jobs) {
-      // A run that an earlier release queued gets the problem digest that the release would give
-      // it. Without a fingerprint, it inherits the thread variables as that release's other runs
-      // do.
-      if (jobs && !has_description) {
-        jobs->front().mutable_problem()->clear_inherits_thread_variables();
-        jobs->front().mutable_state_description()->clear_fingerprint();
-      }
+    const auto handle_jobs = [this, run_id,
+                              problem = job.problem()](Result<std::vector<pb::Job>> jobs) {
+      if (jobs) copy_release_fields(problem, *jobs->front().mutable_problem());
       handle_validation(run_id, std::move(jobs));
     };
     return validator_.complete_jobs({job}, handle_jobs);
@@ -161,6 +165,8 @@ void ContinuationStarter::handle_validation(const std::string& run_id,
   pb::ClientRequest request;
   *request.mutable_dequeue_run()->mutable_problem() = job.problem();
   *request.mutable_dequeue_run()->mutable_state_description() = job.state_description();
+  if (job.has_model_description())
+    *request.mutable_dequeue_run()->mutable_model_description() = job.model_description();
   request.mutable_dequeue_run()->set_inherited_error_bound(job.inherited_error_bound());
   request.mutable_dequeue_run()->set_predecessor_error_bound(job.predecessor_error_bound());
   dequeue_run(run_id, std::move(request));

@@ -18,11 +18,12 @@
 #include "daemon/copy_check.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
-#include "daemon/model_monitor.h"
 #include "daemon/mount_record.h"
 #include "daemon/process_settings.h"
 #include "host/scratch_directory.h"
+#include "ocean_heat/ocean_heat.h"
 #include "protocol/core/metadata_writer.h"
+#include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
@@ -64,8 +65,9 @@ struct ExitStatus {
   std::string reason;
 };
 
-// Has four threads: the event loop (Node, messages, API, workers' channels), the transfer loop
-// (blob transfers and file operations), the blob maintainer and the metadata committer.
+// Has four main threads: the event loop (Node, messages, API, workers' channels), the transfer loop
+// (blob transfers and file operations), the blob maintainer and the metadata committer. Others pack
+// and unpack bundles.
 class Daemon {
  public:
   Daemon(const DaemonConfig& config, Logger& logger) : config_(config), logger_(logger) {}
@@ -87,7 +89,9 @@ class Daemon {
     NodeConfig node_config = config_.node;
     node_config.memory_bytes = get_memory_limit_bytes();
     start_workers();
-    node_config.models = model_monitor_->list_model_ids();
+    start_bundle_services();
+    node_config.models = list_models();
+    node_config.bundle_runtimes = bundle_policy_->list_runtimes();
     node_config.random_seed = generate_random_seed();
     RETURN_IF_ERROR(start_transport());
     RETURN_IF_ERROR(start_node_and_api(node_config, stored_state, token));
@@ -179,9 +183,10 @@ class Daemon {
   void start_workers() {
     worker_directories_.emplace(get_temporary_root(), get_node_key(config_),
                                 transfer_loop_.get_executor());
-    WorkerPoolOptions options{.command = {.model_directory = config_.model_directory,
-                                          .directories = &*worker_directories_,
-                                          .heartbeat_interval = config_.node.heartbeat_interval}};
+    WorkerPoolOptions options{
+        .command = {.directories = &*worker_directories_,
+                    .heartbeat_interval = config_.node.heartbeat_interval,
+                    .bundle_cache_directory = config_.bundle_cache_directory}};
     options.max_idle_count *= config_.node.solve_slot_count;
     options.max_resident_size_bytes *= config_.node.solve_slot_count;
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);
@@ -192,12 +197,21 @@ class Daemon {
         TaskRunner::Handlers{
             [this](const auto&... arguments) { host_->handle_task_finished(arguments...); },
             [this](const auto&... arguments) { host_->handle_task_failed(arguments...); }});
-    model_monitor_.emplace(event_loop_.get_executor(), options.command, logger_,
-                           [this] { publish_models(); });
   }
 
-  void publish_models() {
-    host_->set_models(model_monitor_->list_model_ids(), model_monitor_->list_incomplete_names());
+  void start_bundle_services() {
+    bundle_policy_.emplace(config_);
+    if (const Result<void> checked = bundle_policy_->check_origin(/*is_registered=*/true); !checked)
+      logger_.write_log(LogLevel::kWarning, checked.error().message);
+    bundle_unpacker_.emplace(event_loop_, *store_, config_.bundle_cache_directory);
+    model_registry_.emplace(event_loop_, *store_, config_,
+                            [this] { host_->set_models(list_models()); });
+  }
+
+  std::vector<std::string> list_models() const {
+    std::vector<std::string> models = model_registry_->get_names();
+    models.insert(models.begin(), get_model_id(ocean_heat::get_model()));
+    return models;
   }
 
   Result<void> load_member_list(StoredState& stored_state) {
@@ -263,14 +277,17 @@ class Daemon {
                                 *transport_,
                                 *worker_pool_,
                                 *task_runner_,
+                                *bundle_policy_,
+                                *bundle_unpacker_,
                                 make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),
                                 std::bind_front(&Daemon::store_member_list, this)};
     host_.emplace(services, node_config, stored_state);
-    if (!model_monitor_->list_incomplete_names().empty()) publish_models();
+    bundle_resolver_.emplace(*bundle_policy_, *model_registry_, *bundle_unpacker_, *store_, *host_);
     backend_.emplace(BackendServices{
-        event_loop_, transfer_loop_, *store_, *host_, *problem_completer_,
+        event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, *bundle_resolver_,
+        *worker_pool_,
         [this, services] { return collect_metrics(services, link_context_->statistics, *host_); },
         [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
           sample_job(event_loop_.get_executor(), *store_, problem_completer_->get_command(),
@@ -325,9 +342,12 @@ class Daemon {
   std::optional<WorkerPool> worker_pool_;
   std::optional<ProblemCompleter> problem_completer_;
   std::optional<TaskRunner> task_runner_;
-  std::optional<ModelMonitor> model_monitor_;
+  std::optional<BundlePolicy> bundle_policy_;
+  std::optional<BundleUnpacker> bundle_unpacker_;
+  std::optional<ModelRegistry> model_registry_;
   std::unique_ptr<Transport> transport_;
   std::optional<NodeHost> host_;
+  std::optional<BundleResolver> bundle_resolver_;
   std::optional<ApiBackend> backend_;
   std::optional<ContinuationStarter> continuation_starter_;
   std::unique_ptr<api::Server> server_;

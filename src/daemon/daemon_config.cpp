@@ -3,6 +3,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "bundle/model_directory.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "daemon/logger.h"
@@ -10,7 +11,6 @@
 #include "job/toml_document.h"
 #include "scheme/selection/model_id.h"
 #include "transport/credentials.h"
-#include "worker/loader/model_loader.h"
 
 namespace parareal {
 namespace {

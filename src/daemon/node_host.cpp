@@ -19,8 +19,6 @@ NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& 
     : services_(std::move(services)),
       trace_(kMaxTraceSpanCount),
       gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
-      model_comparer_(services_.event_loop.get_executor(), services_.store,
-                      services_.worker_pool.get_command()),
       tick_timer_(services_.event_loop),
       watchdog_(std::max(
           kMinDiskTimeoutTickCount,
@@ -118,9 +116,8 @@ void NodeHost::handle_blob_lost(const Digest& digest, const Error& cause) {
   if (!is_stopped_ && !services_.store.find(digest)) node_->handle_blob_lost(digest);
 }
 
-void NodeHost::set_models(const std::vector<std::string>& model_ids,
-                          const std::vector<std::string>& incomplete_names) {
-  if (!is_stopped_) node_->set_models(model_ids, incomplete_names);
+void NodeHost::set_models(const std::vector<std::string>& models) {
+  if (!is_stopped_) node_->set_models(models);
 }
 
 void NodeHost::handle_task_finished(TaskId task_id, const pb::TaskResult& result) {
@@ -192,6 +189,19 @@ void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved)
 
 void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest); }
 
+// Every task and gang member waits for this, so the policy holds whatever a peer asks for.
+std::optional<std::vector<Digest>> NodeHost::prepare_bundle(
+    const pb::ModelBundle& bundle, const std::function<void()>& handle_change) {
+  if (!services_.bundle_policy.allows_bundle(bundle)) return std::vector<Digest>();
+  UnpackOutcome outcome =
+      services_.bundle_unpacker.poll_bundle(bundle.blobs().root().digest(), [this, handle_change] {
+        if (!is_stopped_) handle_change();
+      });
+  // After an error, start_task fails, so that the cluster moves the work to another node.
+  if (outcome.bundle || outcome.error) return std::nullopt;
+  return std::move(outcome.missing_digests);
+}
+
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;
@@ -202,6 +212,15 @@ void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
 void NodeHost::start_task(TaskId task_id, const std::string& run_id,
                           const std::shared_ptr<const pb::Job>& job, const pb::Task& task) {
   trace_.record_start(task_id, run_id, task);
+  if (const pb::ModelSpecification& model = job->problem().model(); model.has_bundle()) {
+    const Digest& digest = model.bundle().blobs().root().digest();
+    if (const auto error = services_.bundle_unpacker.poll_bundle(digest, [] {}).error) {
+      return boost::asio::post(
+          services_.event_loop,
+          std::bind_front(&NodeHost::handle_task_failed, this, task_id, TaskFailure::kLocal,
+                          "cannot unpack the model's bundle: " + error->message));
+    }
+  }
   services_.task_runner.start_task(task_id, job, task);
 }
 
@@ -218,14 +237,6 @@ void NodeHost::resume_task(TaskId task_id) {
 void NodeHost::cancel_task(TaskId task_id) {
   trace_.record_end(task_id, "cancelled");
   services_.task_runner.cancel_task(task_id);
-}
-
-void NodeHost::compare_model_files(const pb::Problem& problem,
-                                   const pb::ModelFingerprint& fingerprint,
-                                   const std::function<void(const Result<void>&)>& handler) {
-  model_comparer_.compare_files(problem, fingerprint, [this, handler](const Result<void>& outcome) {
-    if (!is_stopped_) handler(outcome);
-  });
 }
 
 void NodeHost::send_response(RequestId request_id, pb::ClientResponse response) {

@@ -7,6 +7,8 @@
 #include <map>
 #include <optional>
 
+#include "daemon/bundle_policy.h"
+#include "daemon/bundle_unpacker.h"
 #include "daemon/disk_watchdog.h"
 #include "daemon/gang_host.h"
 #include "daemon/logger.h"
@@ -15,7 +17,6 @@
 #include "storage/blob_maintainer.h"
 #include "storage/metadata_committer.h"
 #include "transport/transport.h"
-#include "worker/model_queries.h"
 #include "worker/task_runner.h"
 
 namespace parareal {
@@ -30,6 +31,8 @@ struct NodeServices {
   Transport& transport;
   WorkerPool& worker_pool;
   TaskRunner& task_runner;
+  const BundlePolicy& bundle_policy;
+  BundleUnpacker& bundle_unpacker;
   GangServices gangs;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
@@ -51,8 +54,7 @@ class NodeHost final : private Environment {
   Result<void> handle_blob_uploaded(const BlobHandle& blob);
   void handle_blob_synced(const SyncRequest& request);
   void handle_blob_lost(const Digest& digest, const Error& cause);
-  void set_models(const std::vector<std::string>& model_ids,
-                  const std::vector<std::string>& incomplete_names);
+  void set_models(const std::vector<std::string>& models);
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
@@ -76,14 +78,14 @@ class NodeHost final : private Environment {
   void store_member_list(MemberList member_list) override;
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
+  std::optional<std::vector<Digest>> prepare_bundle(
+      const pb::ModelBundle& bundle, const std::function<void()>& handle_change) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
   void start_task(TaskId task_id, const std::string& run_id,
                   const std::shared_ptr<const pb::Job>& job, const pb::Task& task) override;
   void suspend_task(TaskId task_id) override;
   void resume_task(TaskId task_id) override;
   void cancel_task(TaskId task_id) override;
-  void compare_model_files(const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
-                           const std::function<void(const Result<void>&)>& handler) override;
   GangEnvironment* get_gang_environment() override { return &gang_host_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
@@ -97,7 +99,6 @@ class NodeHost final : private Environment {
   const NodeServices services_;
   TaskTrace trace_;
   GangHost gang_host_;
-  ModelComparer model_comparer_;
   boost::asio::steady_timer tick_timer_;
   DiskWatchdog watchdog_;
   int64_t pending_batch_count_ = 0;

@@ -29,4 +29,9 @@ nlohmann::json format_model_bundle(const pb::ModelBundle& bundle) {
   return format_model_bundle(bundle.digest(), bundle.blobs().root().digest());
 }
 
+nlohmann::json format_bundle_status(const pb::ModelBundle& bundle) {
+  return {{"bundle_sha256", format_hex(bundle.digest())},
+          {"isolation", get_choice_name(kIsolationNames, bundle.isolation())}};
+}
+
 }  // namespace parareal

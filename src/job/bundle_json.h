@@ -15,4 +15,7 @@ void read_model_bundle(JsonReader& parent, pb::ModelSpecification& model);
 nlohmann::json format_model_bundle(const Digest& digest, const Digest& manifest_digest);
 nlohmann::json format_model_bundle(const pb::ModelBundle& bundle);
 
+// Returns the fields of a result that say which code computed it, and under which isolation.
+nlohmann::json format_bundle_status(const pb::ModelBundle& bundle);
+
 }  // namespace parareal

@@ -7,24 +7,6 @@
 namespace parareal {
 namespace {
 
-Result<void> check_job_conditions(const pb::Job& job) {
-  if (const std::string model_id = get_model_id(job.problem());
-      !job.expected_model_id().empty() && job.expected_model_id() != model_id) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the job was prepared with expected_model_id={}, but would be solved with "
-                      "{}; expected the same model files on the client and the nodes",
-                      job.expected_model_id(), model_id);
-  }
-  if (job.has_expected_data_files()) {  // JobValidator clears them if they match.
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the client computed the initial state with other data files of model {} "
-                      "than this node has; expected the same files on the client and the nodes",
-                      job.problem().model().name());
-  }
-  return check_state_continuity(job.initial_state_description(), job.state_description(),
-                                job.problem().first_step_index());
-}
-
 // The runs of a chain share periods and samples, so all follow the rules of the first.
 Result<void> inherit_output_rules(pb::Job& job) {
   const pb::StateDescription& earlier = job.initial_state_description();
@@ -48,12 +30,6 @@ bool has_unverifiable_model(const pb::Job& job) {
   return !has_proved_model(job.problem()) && job.state_description().grid_digest().empty();
 }
 
-bool inherits_thread_variables(const pb::Job& stored_job) {
-  return stored_job.problem().inherits_thread_variables() ||
-         (!has_proved_model(stored_job.problem()) &&
-          !stored_job.state_description().has_fingerprint());
-}
-
 bool lacks_placeholder(const pb::Job& job) {
   return job.awaits_predecessor() && !has_proved_model(job.problem()) &&
          find_initial_state(job.problem()) == nullptr;
@@ -66,10 +42,9 @@ pb::Problem extend_to_step_zero(pb::Problem problem) {
 }
 
 Result<void> consume_job_conditions(pb::Job& job) {
-  Result<void> checked = check_job_conditions(job);
+  Result<void> checked = check_state_continuity(
+      job.initial_state_description(), job.state_description(), job.problem().first_step_index());
   if (checked) checked = inherit_output_rules(job);
-  job.clear_expected_model_id();
-  job.clear_expected_data_files();
   job.clear_initial_state_description();
   return checked;
 }

@@ -14,9 +14,6 @@ pb::StateDescription get_state_description(const pb::Job& job);
 // format 3 and earlier. Nothing then shows that a model describes its states as its own did.
 bool has_unverifiable_model(const pb::Job& job);
 
-// Whether the solves of a run, and of its continuations, have ThreadVariables::kInherited.
-bool inherits_thread_variables(const pb::Job& stored_job);
-
 // Whether a plug-in's job is queued without the input initial_state, which `create` may require.
 bool lacks_placeholder(const pb::Job& job);
 

@@ -68,18 +68,6 @@ TEST(JobConditionsTest, PeriodsCountFromTheStartYearUnlessAStoredPeriodHasEnded)
   expect_first_boundary(monthly_job, 5 * 365L);
 }
 
-TEST(JobConditionsTest, OnlyPluginChainOfEarlierReleaseInheritsThreadVariables) {
-  pb::Job job;
-  job.mutable_problem()->mutable_model()->set_name("ocean-heat");
-  EXPECT_FALSE(inherits_thread_variables(job));
-  job.mutable_problem()->mutable_model()->set_name("slab");
-  EXPECT_TRUE(inherits_thread_variables(job));
-  job.mutable_state_description()->mutable_fingerprint();
-  EXPECT_FALSE(inherits_thread_variables(job));
-  job.mutable_problem()->set_inherits_thread_variables(true);
-  EXPECT_TRUE(inherits_thread_variables(job));
-}
-
 TEST(JobConditionsTest, StoredUnitsOfAnOnlyVariableAreCompared) {
   const pb::StateDescription description =
       describe_state({{PARAREAL_FIELD_STATE, "heat", "K", "", {"x"}, {2}, {}}}, 86400);

@@ -31,7 +31,7 @@ constexpr std::array<std::string_view, 2> kCostModeNames{"spin", "sleep"};
 
 constexpr size_t kMaxNameSizeBytes = 200;
 constexpr size_t kMaxParameterTextSizeBytes = 4096;
-// The state_description of a status includes the model's fingerprint.
+// The state_description of a run that release 906f353 stored lists its model's files.
 constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
 constexpr size_t kMaxParameterCount = 4096;
 constexpr size_t kMaxParameterArraySize = 1024;
@@ -206,13 +206,6 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
 void read_conditions(JsonReader& reader, pb::Job& job) {
   constexpr int kClientFormat = 2;  // See format_job_details.
   std::ignore = reader.get_integer("min_client_format", 1, kClientFormat, 1);
-  job.set_expected_model_id(reader.get_text("expected_model_id", kMaxParameterTextSizeBytes, ""));
-  if (const char* key = "expected_data_files";
-      reader.get_value(key) != nullptr &&
-      !parse_hex_message(reader.get_text(key, kMaxDescriptionSizeBytes),
-                         *job.mutable_expected_data_files())) {
-    reader.refuse_value(key, "a hexadecimal ModelFingerprint");
-  }
   const std::string key = "initial_state_description";
   if (reader.get_value(key) != nullptr &&
       !parse_hex_message(reader.get_text(key, kMaxDescriptionSizeBytes),
@@ -313,9 +306,6 @@ json format_job(const pb::Job& job) {
     document["initial_state_description"] =
         format_hex(job.initial_state_description().SerializeAsString());
   }
-  if (job.has_expected_data_files())
-    document["expected_data_files"] = format_hex(job.expected_data_files().SerializeAsString());
-  if (!job.expected_model_id().empty()) document["expected_model_id"] = job.expected_model_id();
   if (!problem.model().optional_keys().empty())
     document["optional_model_keys"] = problem.model().optional_keys();
   if (job.inherits_output()) document["inherits_output"] = true;

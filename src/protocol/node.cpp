@@ -6,7 +6,6 @@
 #include "protocol/client/copy_releaser.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
-#include "protocol/client/model_comparison.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
@@ -56,7 +55,6 @@ struct Node::Components {
         handover(context, neighbours, records),
         lister(context, neighbours, records),
         clients(context, gossip, blobs, exchange, copies, loads, lister) {
-    serve_model_comparisons(context, exchange);
     serve_mode_exchanges(context, records);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
@@ -244,13 +242,10 @@ void Node::handle_input_needed(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->runs.request_part(digest); });
 }
 
-void Node::set_models(const std::vector<std::string>& model_ids,
-                      const std::vector<std::string>& incomplete_names) {
+void Node::set_models(const std::vector<std::string>& models) {
   components_->context.runtime.process_event([&] {
     components_->context.membership.update_own_process([&](pb::Member::Process& process) {
-      process.mutable_models()->Assign(model_ids.begin(), model_ids.end());
-      process.mutable_incomplete_model_names()->Assign(incomplete_names.begin(),
-                                                       incomplete_names.end());
+      process.mutable_models()->Assign(models.begin(), models.end());
     });
   });
 }

@@ -39,9 +39,8 @@ class Node {
   // and handle_blob_added follows if it becomes readable or is replaced.
   void handle_blob_unreadable(const Digest& digest);
 
-  // Replaces NodeConfig::models, and Member.Process.incomplete_model_names.
-  void set_models(const std::vector<std::string>& model_ids,
-                  const std::vector<std::string>& incomplete_names);
+  // Replaces NodeConfig::models.
+  void set_models(const std::vector<std::string>& models);
 
   // A worker waits for a later part of a split input, which is not in the store. Repeat it once per
   // heartbeat interval, and fail the task or member after kInputWaitTimeout.

@@ -6,42 +6,12 @@
 #include <boost/asio/io_context.hpp>
 
 #include "scheme/problem/parameter_reader.h"
-#include "scheme/selection/scheme_parameters.h"
 #include "storage/test_support.h"
 
 namespace parareal {
 namespace {
 
 using testing::HasSubstr;
-using testing::StartsWith;
-
-TEST(IdentifyModelsTest, UnusableLibraryDoesNotHideTheOthers) {
-  const TemporaryDirectory directory;
-  const auto library = std::filesystem::path(TEST_MODEL_DIRECTORY) / "faulty.so";
-  std::filesystem::copy(library, directory.get_path());
-  std::filesystem::copy(library, directory.get_path() / "renamed.so");
-  std::ofstream(directory.get_path() / "text.so") << "not a library";
-  std::ofstream(directory.get_path() / "notes.txt") << "not a model";
-
-  std::map<std::string, Result<std::string>> model_ids;
-  boost::asio::io_context loop;
-  for (const std::string& name : list_model_names(directory.get_path())) {
-    query_model_identity(
-        loop.get_executor(), {directory.get_path(), WORKER_EXECUTABLE}, name,
-        [&model_ids, name](const Result<ModelIdentity>& identity) {
-          model_ids.emplace(
-              name, identity ? Result<std::string>(identity->model_ids.at(0)) : identity.error());
-        });
-  }
-  loop.run();
-  EXPECT_EQ(model_ids.size(), 4);
-  EXPECT_THAT(*model_ids.at("faulty"),
-              testing::MatchesRegex(fmt::format("faulty@3/coarse=[+]files-[0-9a-f]{{16}}/scheme={}",
-                                                kSchemeVersion)));
-  EXPECT_THAT(*model_ids.at("ocean-heat"), StartsWith("ocean-heat@"));
-  EXPECT_THAT(model_ids.at("renamed").error().message, HasSubstr("declares name=\"faulty\""));
-  EXPECT_THAT(model_ids.at("text").error().message, HasSubstr("cannot load"));
-}
 
 class ProblemCompleterTest : public testing::Test, protected TestStore {
  protected:
@@ -56,7 +26,9 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
     ProblemCompleter completer(loop.get_executor(), *store, {TEST_MODEL_DIRECTORY, executable_});
     std::vector<Result<CompletedProblem>> results;
     for (int index = 0; index < copy_count; ++index) {
-      completer.complete_problem(problem_, [&](const auto& result) { results.push_back(result); });
+      completer.complete_problem(
+          problem_, [&](const auto& result) { results.push_back(result); },
+          store->make_temporary_path());
     }
     loop.run();
     return results;
@@ -94,7 +66,7 @@ TEST_F(ProblemCompleterTest, EveryQueuedProblemIsCompleted) {
 
 TEST_F(ProblemCompleterTest, ModelNameIsNeverAPath) {
   problem_.mutable_model()->set_name("../test_models/faulty");
-  expect_refusal("expected one of: faulty, ocean-heat");
+  expect_refusal("expected one of: faulty");
 }
 
 TEST_F(ProblemCompleterTest, CrashRefusesTheJob) {

@@ -22,10 +22,10 @@
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
+#include "worker/description_files.h"
 #include "worker/gang/gang_roles.h"
 #include "worker/loader/model_loader.h"
 #include "worker/loader/ocean_job_checks.h"
-#include "worker/loader/solver_probe.h"
 #include "worker/process/daemon_channel.h"
 #include "worker/process/nice_values.h"
 #include "worker/process/process_tree.h"
@@ -151,19 +151,15 @@ class WorkerServer {
         }
         return run_task(request.run_task(), response);
       case pb::WorkerRequest::kDescribeInitialState:
-        return describe_initial_state(response);
+        return describe_initial_state(request.describe_initial_state().path_prefix(), response);
       case pb::WorkerRequest::kCompleteProblem:
-        return complete_and_describe_problem(response);
+        return complete_and_describe_problem(request.complete_problem().path_prefix(), response);
       case pb::WorkerRequest::kSampleSolvers:
         return take_sample(response);
       case pb::WorkerRequest::kPayCost:
         RETURN_IF_ERROR(pay_artificial_cost(
             request.pay_cost().cost_s(), request.pay_cost().must_spin(), make_steady_cost_timer()));
         return {};
-      case pb::WorkerRequest::kIdentifiedModelName:
-        return identify_model(request.identified_model_name(), response);
-      case pb::WorkerRequest::kCompareModel:
-        return compare_model(request.compare_model());
       case pb::WorkerRequest::kStartMember:
         gang_roles_.start_member(request.start_member());
         return {};
@@ -198,7 +194,8 @@ class WorkerServer {
     return instance;
   }
 
-  Result<void> complete_and_describe_problem(pb::WorkerResponse& response) {
+  Result<void> complete_and_describe_problem(const std::string& path_prefix,
+                                             pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
     std::vector<MappedInputs> inputs;
     const auto load_input = [&](int index) -> Result<std::span<const double>> {
@@ -223,38 +220,19 @@ class WorkerServer {
     if (has_proved_model(problem_)) return {};
     for (const std::string& assignment : (*model_)->list_omitted_defaults())
       response.add_omitted_defaults(assignment);
-    *response.mutable_state_description()->mutable_fingerprint() =
-        compute_file_fingerprint((*model_)->get_model());
+    Result<pb::ModelDescription> fields = write_field_files(**model_, path_prefix);
+    RETURN_IF_ERROR(fields);
+    *response.mutable_model_description() = *std::move(fields);
     return {};
   }
 
-  Result<void> describe_initial_state(pb::WorkerResponse& response) {
+  Result<void> describe_initial_state(const std::string& path_prefix,
+                                      pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
-    SolverProbe probe(**model_, problem_);
-    std::vector<double> state((*model_)->get_info().value_count);
-    Result<pb::ModelFingerprint> fingerprint = probe.describe_initial_state(state);
-    RETURN_IF_ERROR(fingerprint);
-    // The samples of a random state say nothing about its files.
-    const Digest digest = compute_digest(state);
-    if (!(*model_)->write_initial_state(state) || compute_digest(state) != digest)
-      fingerprint->clear_state_samples();
-    *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
+    const Result<pb::Blob> state = write_initial_state_file(**model_, path_prefix);
+    RETURN_IF_ERROR(state);
+    *response.mutable_model_description()->mutable_initial_state() = *state;
     return {};
-  }
-
-  Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {
-    const auto model = load_model(name, model_directory_);
-    RETURN_IF_ERROR(model);
-    const ModelIdentity identity = get_model_identity(**model);
-    response.mutable_model_ids()->Assign(identity.model_ids.begin(), identity.model_ids.end());
-    response.set_has_missing_files(identity.has_missing_files);
-    return {};
-  }
-
-  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request) const {
-    const auto model = load_model(request.model_name(), model_directory_);
-    RETURN_IF_ERROR(model);
-    return compare_source_files(**model, request.fingerprint());
   }
 
   Result<void> take_sample(pb::WorkerResponse& response) {

@@ -86,7 +86,10 @@ def upload_initial_state(api, value_count):
     content = array.array("d", [10.0] * value_count).tobytes()
     sha256 = hashlib.sha256(content).hexdigest()
     assert api.call("uploadBlob", content, sha256=sha256)["size_bytes"] == len(content)
-    api.call("renewUploads", {"sha256s": [sha256, "0" * 64]})
+    assert api.call("downloadUpload", sha256=sha256) == content
+    api.call("downloadUpload", sha256="0" * 64, expected_status=404)
+    query = {"sha256s": [sha256, "0" * 64], "search": True}
+    assert api.call("renewUploads", query)["missing"] == ["0" * 64]
     api.call("renewUploads", {"sha256s": ["x"]}, expected_status=400)
     return {"shape": [value_count], "sha256": sha256}
 
@@ -130,6 +133,21 @@ def exercise_cancelled_run(api):
     assert api.call("cancelRun", run_id=run_id)["state"] == "cancelled"
 
 
+def exercise_plugin_run(api):
+    bundle = {"sha256": api.call("getRegisteredModel", model_name="cooling")["sha256"]}
+    api.call("getRegisteredModel", model_name="absent", expected_status=400)
+    job = {"steps": 8, "slices": 2, "model": {"name": "cooling"}, "model_bundle": bundle}
+    (planned_job,) = api.call("planJobs", {"jobs": [job]}, query={"job": 1})["jobs"]
+    run_id = api.submit_job("openapi-plugin", job)["run_id"]
+    wait_until(lambda: api.call("getRun", run_id=run_id)["state"] == "complete", TIMEOUT_S)
+    run = api.call("getRun", query={"job": 1}, run_id=run_id)
+    assert run["model_description"] == planned_job["details"]["model_description"]
+    assert api.call("attachModel", {"model_bundle": bundle}, run_id=run_id)["attached"]
+    other_keys = {"model_bundle": {"sha256": "0" * 64}}
+    api.call("attachModel", other_keys, run_id=run_id, expected_status=409)
+    api.submit_job("openapi-other-plugin", job | other_keys, expected_status=400)
+
+
 def test_schemas_are_valid():
     for schema in DOCUMENT["components"]["schemas"].values():
         jsonschema.Draft202012Validator.check_schema(schema)
@@ -139,6 +157,7 @@ def test_every_operation_answers_as_documented(api):
     exercise_node_operations(api)
     exercise_complete_run(api)
     exercise_cancelled_run(api)
+    exercise_plugin_run(api)
     assert api.successful_operations == OPERATIONS.keys()
 
 
@@ -175,6 +194,7 @@ def test_client_without_the_token_gets_nothing(cluster, api, make_job, token):
     run_id = cluster.complete_run(make_job())
     sha256 = cluster.get_accepted_events(run_id)[0]["sha256"]
     parameters = {"run_id": run_id, "sha256": sha256, "node_name": cluster.nodes[1]["name"]}
+    parameters["model_name"] = "cooling"
     public_operations = {key for key, value in OPERATIONS.items() if value[2].get("security") == []}
     assert public_operations == PUBLIC_OPERATIONS
 

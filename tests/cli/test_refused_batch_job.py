@@ -2,25 +2,25 @@
 
 import pytest
 from support.harness import Client, wait_until
-from support.model_builders import PYTHON_NODE_HEADER, SLAB_JOB, write_slab_python_model
+from support.model_builders import SLAB_JOB, write_slab_python_model
 from support.slurm import MOCKS, start_night
 
-# The job passes the client's validation, which precedes the first submission.
-REFUSING_HEADER = (
-    PYTHON_NODE_HEADER
-    + """
+# The job passes the validation of the batch, which precedes the first submission.
+REFUSING_HEADER = """
 def check_license(config):
-    is_worker = os.readlink(f"/proc/{get_parent_id(os.getppid())}/exe").endswith("parareald")
-    if config.get_number("license_count", 0, 0, 1) and is_worker:
-        raise ValueError("no license is available")
+    if config.get_number("license_count", 0, 0, 1):
+        if (path := pathlib.Path("{directory}/license")).exists():
+            raise ValueError("no license is available")
+        path.touch()
 """
-)
 
 
 @pytest.fixture
-def job_paths(make_job, model_directory):
+def job_paths(make_job, model_directory, tmp_path):
     write_slab_python_model(
-        model_directory, init_body="check_license(config)", header=REFUSING_HEADER
+        model_directory,
+        init_body="check_license(config)",
+        header=REFUSING_HEADER.format(directory=tmp_path),
     )
     refused_job = SLAB_JOB | {"model": {"name": "slab", "license_count": 1}}
     return [make_job(name="accepted", **SLAB_JOB), make_job(name="refused", **refused_job)]

@@ -6,6 +6,7 @@ from support.harness import Client, is_process_running, read_state, wait_until
 from support.model_builders import (
     SLAB_JOB,
     compile_slab_plugin,
+    declare_files,
     write_slab_python_model,
 )
 from support.scenarios import HEARTBEAT_OPTIONS
@@ -116,6 +117,7 @@ def test_continuation_may_select_another_data_file(
 ):
     (model_directory / "historical.txt").write_text("1")
     (model_directory / "ssp585.txt").write_text("8")
+    declare_files(model_directory, paths=["historical.txt", "ssp585.txt"])
     init_body = (
         'self.flux = np.loadtxt(DIRECTORY / (config.get_text("scenario", "historical") + ".txt"))'
     )

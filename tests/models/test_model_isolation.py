@@ -1,6 +1,5 @@
 """A plug-in's global state, scratch files, working directory and exit reach no other solve."""
 
-import shutil
 import subprocess
 
 import netCDF4
@@ -10,6 +9,7 @@ from support.model_builders import (
     C_NODE_HEADER,
     SLAB_JOB,
     compile_slab_plugin,
+    declare_files,
     write_slab_python_model,
 )
 
@@ -118,6 +118,7 @@ def test_relative_output_ignores_the_models_working_directory(
 @pytest.mark.parametrize("options", [["--in-process"], ["--nodes", 2]], ids=str)
 def test_python_model_may_cache_its_data(client, model_directory, job_path, tmp_path, options):
     (model_directory / "rate.txt").write_text("2")
+    declare_files(model_directory, paths=["rate.txt"])
     write_slab_python_model(
         model_directory, "heat += self.rate", "self.rate = read_rate()", CACHED_RATE_HEADER
     )
@@ -143,35 +144,6 @@ def test_model_gets_neither_the_callers_thread_count_nor_its_input(
         client.run("serial", job_path, "--step", 1, stdin=input_file)
     client.environment |= {"OMP_NUM_THREADS": 2, "OMP_THREAD_LIMIT": 2}
     client.run("serial", job_path, "--step", 1, stdin=subprocess.DEVNULL)
-
-
-def test_node_with_an_old_model_version_accepts_no_job(
-    start_cluster, model_directory, model_environment, job_path, tmp_path
-):
-    compile_slab_plugin(model_directory)
-    shutil.copytree(model_directory, tmp_path / "old")
-    compile_slab_plugin(model_directory, "state[0] += 2 * step_count;", members='.version = "2"')
-    cluster = start_cluster(3, environment=model_environment)
-    cluster.kill_node(0)
-    cluster.configure_node(0, model_directory=str(tmp_path / "old"))
-    cluster.start_nodes()
-    assert cluster.post_job(SLAB_JOB).status == 503
-    cluster.run("run", *[job_path] * 3, "--output", tmp_path)
-    assert [read_final_value(path) for path in tmp_path.glob("*.nc")] == [16] * 3
-
-
-def test_state_perturbed_with_another_model_version_is_refused(
-    start_cluster, model_directory, model_environment, tmp_path
-):
-    compile_slab_plugin(tmp_path / "old")
-    compile_slab_plugin(model_directory, members='.version = "2"')
-    cluster = start_cluster(2, environment=model_environment)
-    ensemble = {"perturbation": {"count": 2, "amplitude": 0.01}}
-    job_path = write_job(tmp_path / "job.toml", **SLAB_JOB, ensemble=ensemble)
-    client = Client(cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "old"})
-    assert "expected_model_id=slab@1" in client.run("submit", job_path, exit_code=2).stderr
-    assert not cluster.read_json("list")["runs"]
-    cluster.run("run", job_path)
 
 
 def test_crash_ends_the_command_although_a_forked_process_lives(

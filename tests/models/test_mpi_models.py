@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 from support.harness import Client, is_process_running, wait_until, write_job
+from support.isolation import UNISOLATED_ENVIRONMENT
+from support.model_builders import declare_files
 
 # Usage: solver DIRECTORY. Each rank creates DIRECTORY/PID, and all run until DIRECTORY/end exists.
 SOLVER = r"""
@@ -71,7 +73,8 @@ def environment(tmp_path_factory):
     subprocess.run(command, input=SOLVER, text=True, check=True)
     for name, statement in STATEMENTS.items():
         (directory / f"{name}.model.py").write_text(MODEL.format(statement=statement))
-    return {
+        declare_files(directory, name, paths=["solver"], programs=["mpirun", "taskset"])
+    return UNISOLATED_ENVIRONMENT | {
         "PARAREAL_MODEL_DIRECTORY": directory,
         "PARAREAL_PYTHON": sys.executable,
         "OMPI_ALLOW_RUN_AS_ROOT": 1,

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 from support.harness import Client, read_state, write_job
+from support.model_builders import declare_files
 
 MODEL = """
 import importlib, pathlib
@@ -34,6 +35,7 @@ def environment(tmp_path):
 def write_model(directory, header="", statement="", **keys):
     """Returns the path of a job of 8 steps."""
     (directory / "source.model.py").write_text(MODEL.format(header=header, statement=statement))
+    declare_files(directory, "source", paths=[path.name for path in directory.iterdir()])
     keys |= {"steps": 8, "slices": 4, "tolerance": 0, "model": {"name": "source"}}
     return write_job(directory / "job.toml", **keys)
 
@@ -73,5 +75,6 @@ def test_model_gets_the_shared_libraries_of_its_interpreter(environment, tmp_pat
     }.items():
         command = ["cc", "-shared", "-fPIC", "-xc", "-", *options.split()]
         subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
-    header = f"import ctypes; RATE = ctypes.CDLL('{tmp_path}/lib/extension.so').call_library()"
+    path = "pathlib.Path(__file__).parent / 'lib/extension.so'"
+    header = f"import ctypes; RATE = ctypes.CDLL({path}).call_library()"
     assert solve_serially(environment, write_model(tmp_path, header)) == 24

@@ -2,9 +2,7 @@
 
 import sys
 
-import pytest
 import xarray
-from support.harness import Client
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 
 MODEL = """
@@ -35,45 +33,26 @@ def install_model(directory, source):
     return {"PARAREAL_MODEL_DIRECTORY": directory, "PARAREAL_PYTHON": sys.executable}
 
 
-@pytest.fixture
-def fetch_with_edit(start_cluster, tmp_path_factory):
-    cluster = start_cluster(2, environment=install_model(tmp_path_factory.mktemp("models"), MODEL))
+def test_edited_model_changes_no_label(start_cluster, model_directory, tmp_path):
+    cluster = start_cluster(2, environment=install_model(model_directory, MODEL))
     run_id = cluster.submit_by_http({"steps": 120, "slices": 2, "model": {"name": "column"}})
+    edited_source = MODEL
+    for edit in [
+        ("= 60", "= 30"),
+        ('"temperature", "salinity"', '"salinity", "temperature"'),
+        ("5 *", "6 *"),
+        ("LENGTH = 10", "LENGTH = 20"),
+    ]:
+        edited_source = edited_source.replace(*edit)
+    install_model(model_directory, edited_source)
     cluster.run("wait", run_id)
-
-    def fetch_run(edit, *options, exit_code=0):
-        environment = install_model(tmp_path_factory.mktemp("models"), MODEL.replace(*edit))
-        client = Client(cluster.config_path, environment)
-        return client.run("fetch", run_id, *options, exit_code=exit_code).stderr
-
-    return fetch_run
-
-
-@pytest.mark.parametrize(
-    ("edit", "expected_message"),
-    [
-        (("= 60", "= 30"), "step duration"),
-        (('"temperature", "salinity"', '"salinity", "temperature"'), "order of the variables"),
-        (("5 *", "6 *"), "grid coordinates"),
-        (("LENGTH = 10", "LENGTH = 20"), "size of the state"),
-    ],
-)
-def test_edited_model_labels_no_result(fetch_with_edit, tmp_path, edit, expected_message):
-    options = ["--output", tmp_path / "result.nc", "--region", "x_index=0:9"]
-    assert expected_message in fetch_with_edit(edit, *options, exit_code=2)
-    assert not (tmp_path / "result.nc").exists()
-    fetch_with_edit(edit, "--raw", tmp_path)
-
-
-def test_model_with_a_longer_state_solves_no_step(fetch_with_edit):
-    edit = ("LENGTH = 10", "LENGTH = 20")
-    assert "size of the state" in fetch_with_edit(edit, "--step", 119, exit_code=2)
-
-
-def test_edit_that_keeps_the_labels_is_accepted(fetch_with_edit, tmp_path):
-    fetch_with_edit(("= 60", "= 60.0"), "--output", tmp_path / "result.nc")
-    result = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)
-    assert result.time.values.tolist() == [3600, 7200]
+    for options, expected_times in [([], [3600, 7200]), (["--step", 119], [7140])]:
+        cluster.run("fetch", run_id, "--output", tmp_path / "result.nc", *options)
+        result = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)
+        assert result.time.values.tolist() == expected_times
+        assert result.x.values.tolist() == list(range(0, 50, 5))
+        assert (result.temperature == 10).all()
+        assert (result.salinity == 35).all()
 
 
 def test_in_process_result_has_its_method_and_certificates(client, make_job, tmp_path):

@@ -88,13 +88,12 @@ def test_new_model_version_with_other_variables_is_refused(
 ):
     write_slab_python_model(model_directory)
     cluster = start_cluster(2, environment=model_environment)
-    job_path = make_job(**SLAB_JOB, continue_from=cluster.complete_run(make_job(**SLAB_JOB)))
-    cluster.stop_nodes()
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
     path = model_directory / "slab.model.py"
     path.write_text(path.read_text().replace('"heat"', '"salt"').replace('"1"', '"2"'))
-    cluster.start_nodes()
-    for client in (cluster, Client(cluster.config_path)):
-        assert "variables" in client.run("submit", job_path, exit_code=2).stderr
+    job_path = make_job(**SLAB_JOB | {"model": {"source": str(path)}}, continue_from=first_id)
+    for command in (["submit"], ["serial", "--step", 9]):
+        assert "variables" in cluster.run(*command, job_path, exit_code=2).stderr
 
 
 def test_queued_run_is_checked_again_at_its_start(

@@ -167,7 +167,7 @@ def test_invalid_member_selection_is_refused(client, make_job):
         (["serial", job_path], "--member 0 to 1"),
         (["serial", job_path, "--member", 2], "--member 2 is invalid; expected 0 to 1"),
         (["serial", make_job(), "--member", 0], "the job has no [ensemble]"),
-        (["submit", remote_path], "ensemble.perturbation requires it"),
+        (["submit", remote_path], "is not installed"),
     ]:
         assert expected_message in client.run(*arguments, exit_code=2).stderr
 

@@ -71,14 +71,18 @@ def test_fault_of_one_model_does_not_shrink_gangs_of_another(
     )
 
 
-def test_gang_moves_to_the_nodes_that_lack_the_model_of_an_urgent_gang(start_cluster, tmp_path):
-    cluster = start_cluster(4)
-    empty_directory = tmp_path / "no-models"
-    empty_directory.mkdir()
-    for index in (2, 3):
+def exclude_from_plugins(cluster, *node_indexes):
+    """Gives these nodes the other isolation, so that they run no plug-in that node 0 validates."""
+    isolation = "namespace" if "isolation" in cluster.read_node_config(0) else "none"
+    for index in node_indexes:
         cluster.kill_node(index)
-        cluster.configure_node(index, model_directory=str(empty_directory))
+        cluster.configure_node(index, isolation=isolation)
     cluster.start_nodes()
+
+
+def test_gang_moves_to_the_nodes_that_lack_the_model_of_an_urgent_gang(start_cluster):
+    cluster = start_cluster(4)
+    exclude_from_plugins(cluster, 2, 3)
     job = SPLIT_JOB | {"cost": {"mode": "sleep", "step_cost_us": 1e6}}
     normal_run_id = submit_to_node(cluster, 0, job)
 
@@ -95,12 +99,9 @@ def wait_for_gang_size(cluster, run_id, size):
     wait_until(lambda: cluster.get_status(run_id).get("gang_size") == size, ALLOCATION_TIMEOUT_S)
 
 
-def test_urgent_gang_preempts_its_pool_while_other_slots_are_idle(start_cluster, model_directory):
+def test_urgent_gang_preempts_its_pool_while_other_slots_are_idle(start_cluster):
     cluster = start_cluster(5, "--solve-slots", 2)
-    for index in (2, 3, 4):
-        cluster.kill_node(index)
-        cluster.configure_node(index, model_directory=str(model_directory))
-    cluster.start_nodes()
+    exclude_from_plugins(cluster, 2, 3, 4)
     # One part of the low gang lasts 400 s.
     job = SPLIT_JOB | {
         "slices": 100,

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from support.harness import REPOSITORY
+from support.harness import REPOSITORY, format_toml
 
 SLAB_JOB = {"steps": 8, "slices": 4, "tolerance": 0, "model": {"name": "slab"}}
 
@@ -37,6 +37,11 @@ def get_node_variable(name):
 def compile_library(path, source, *options):
     command = ["cc", "-shared", "-fPIC", f"-I{REPOSITORY}/include", "-xc", "-", "-o", path]
     subprocess.run([*command, *options], input=source, text=True, check=True)
+
+
+def declare_files(directory, name="slab", **keys):
+    """Writes NAME.bundle.toml."""
+    (directory / f"{name}.bundle.toml").write_text(format_toml(keys))
 
 
 def write_script(path, command):

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 import netCDF4
-from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster
+from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster, format_toml
 from support.model_builders import compile_library
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
@@ -30,6 +30,10 @@ def install_models(model_directory):
         (model_directory / "cooling.so").symlink_to(
             BUILD_DIRECTORY / "lib/parareal/models/cooling.so"
         )
+    # The changelog's step for modules and data files beside a Python model.
+    for name, path in [("decay", "decay_rates.py"), ("reservoir", "reservoir_rate.txt")]:
+        if (model_directory / path).exists():
+            (model_directory / f"{name}.bundle.toml").write_text(format_toml({"paths": [path]}))
     return {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
 
 

@@ -29,13 +29,13 @@ def stored_cluster(tmp_path):
         yield cluster
 
 
-def install_rounding_module(cluster, directory, condition="True"):
+def install_rounding_module(cluster, directory):
     """Restarts the nodes with a Python module that changes the bits of every step."""
     cluster.stop_nodes()
     directory.mkdir()
     # 0x400 is FE_DOWNWARD on x86-64.
     (directory / "sitecustomize.py").write_text(
-        f'import ctypes, os\nif {condition}: ctypes.CDLL("libm.so.6").fesetround(0x400)'
+        'import ctypes\nctypes.CDLL("libm.so.6").fesetround(0x400)'
     )
     cluster.environment["PYTHONPATH"] = directory
     cluster.start_nodes()
@@ -50,9 +50,8 @@ def test_library_change_after_a_saved_slice_is_never_mixed_in(stored_cluster, ma
     run_id = stored_cluster.submit(job_path)
     stored_cluster.wait_for_slices(run_id, 1)
     install_rounding_module(stored_cluster, tmp_path / "site-packages")
-    if stored_cluster.wait_for_state(run_id, "complete", "failed")["state"] == "complete":
-        digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
-        assert digest == compute_digests(tmp_path / "raw")[-1]
+    digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
+    assert digest == compute_digests(tmp_path / "raw")[-1]
 
 
 def test_continuation_has_one_problem_digest(stored_cluster, make_job):

@@ -61,14 +61,15 @@ def upgrade(request, tmp_path_factory):
     extract_archive(request.param.with_suffix(".tar.xz"), directory)
     with start_stored_cluster(directory) as cluster:
         upgrade = Upgrade(cluster, directory / "jobs", **json.loads(request.param.read_text()))
+        is_resumable = request.param.stem in RELEASES_WITH_CURRENT_SCHEME
+        for status in cluster.read_json("list")["runs"]:
+            if is_resumable and status.get("awaits_model"):
+                cluster.run("model", "attach", status["run_id"])
         wait_until(
             lambda: all(r["state"] in FINAL_STATES for r in cluster.read_json("list")["runs"])
         )
-        # The plug-in is this build's, so its digest depends on the compiler.
-        is_resumable = request.param.stem in RELEASES_WITH_CURRENT_SCHEME
-        name_suffix = "plugin-unfinished" if is_resumable else "-unfinished"
         for run in upgrade.runs:
-            if run["status"]["name"].endswith(name_suffix):
+            if not is_resumable and run["status"]["name"].endswith("-unfinished"):
                 expect_version_failure(cluster, run)
             if request.param.stem == "156272f":
                 expect_inherited_error(cluster, run)

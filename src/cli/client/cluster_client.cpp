@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <random>
-#include <ranges>
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
-#include "common/model_errors.h"
 #include "protocol/client/pending_blob.h"
 
 namespace parareal::cli {
@@ -54,10 +52,6 @@ bool is_retryable(const Result<void>& result) {
   return code == ErrorCode::kIo || code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss;
 }
 
-bool is_model_replaced(const Error& error) {
-  return error.message.find(kReplacedModelDescription) != std::string::npos;
-}
-
 Error describe_exhaustion(const Error& last_error, double elapsed_s) {
   if (last_error.code == ErrorCode::kDataLoss) return last_error;
   return make_error(ErrorCode::kUnavailable, "the cluster is unreachable after {:.0f} s: {}",
@@ -80,7 +74,6 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
   size_t attempt_count = 0;
   while (true) {
     bool has_connected = false;
-    std::map<std::string, Error> answers;  // By URL.
     for (const std::string& node_url : rank_nodes(preferred_urls)) {
       Result<void> result = attempt(node_url);
       RETURN_IF_ERROR(check_interrupt());
@@ -90,7 +83,6 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
       // A node's answer says more than a refused connection.
       const bool is_connected = result.error().code != ErrorCode::kIo;
       if (is_connected || connected_attempt_count == 0) error = result.error();
-      if (is_connected) answers.insert_or_assign(node_url, result.error());
       const bool is_recomputing = result.error().message.ends_with(kPendingBlobDescription);
       if (is_recomputing && !recomputation_time) {
         recomputation_time.emplace();
@@ -110,8 +102,6 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
         RETURN_IF_ERROR(sleep_interruptibly(kBackoff));
       }
     }
-    if (answers.size() > 1 && std::ranges::all_of(std::views::values(answers), is_model_replaced))
-      return Error{ErrorCode::kConflict, error->message};
     const double elapsed_s = time_since_first_failure->get_elapsed_s();
     if (!has_connected && elapsed_s > kFirstConnectionTimeoutS) {
       return describe_exhaustion(*error, elapsed_s);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/client/cluster_client.h"
+#include "common/digest.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal::cli {
@@ -44,6 +45,8 @@ class RemoteRun {
   // Asks `holder_urls` first. The values have the blob's digest.
   Result<std::vector<double>> download_blob(const pb::Blob& blob,
                                             const std::vector<std::string>& holder_urls = {}) const;
+  // As download_blob, for a blob of unknown size.
+  Result<std::string> download_bytes(const Digest& digest) const;
 
   // Returns the status with the outcome that won.
   Result<nlohmann::json> cancel() const;

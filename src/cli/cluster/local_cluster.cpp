@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/cluster/bundle_settings.h"
 #include "cli/cluster/node_startup.h"
 #include "cli/cluster/port_conflicts.h"
 #include "cli/support/console.h"
@@ -22,6 +23,7 @@ constexpr int kMaxStartAttemptCount = 3;
 Result<std::set<std::string>> start_nodes(ClusterDirectory& directory, int node_count,
                                           ProcessLifetime lifetime) {
   RETURN_IF_ERROR(replace_occupied_ports(directory));
+  RETURN_IF_ERROR(add_bundle_settings(directory.get_nodes()));
   for (int attempt_count = 1;; ++attempt_count) {
     Result<ClientConfig> config = read_client_config(directory.get_client_config_path());
     RETURN_IF_ERROR(config);

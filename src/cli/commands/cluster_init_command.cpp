@@ -11,6 +11,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
+#include "cli/support/local_isolation.h"
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
 #include "common/file.h"
@@ -115,6 +116,7 @@ struct ClusterInitCommand {
   int port = 7400;
   int api_port = 7401;
   std::optional<int> solve_slot_count;
+  bool allows_job_code = false;
   bool listens_on_host = false;
 
   void add_options(Command& command) {
@@ -127,6 +129,8 @@ struct ClusterInitCommand {
         .add_number("--port", port, 1, kMaxPort, "For traffic between nodes (default: 7400)")
         .add_number("--api-port", api_port, 1, kMaxPort, "For the HTTPS API (default: 7401)")
         .add_number("--solve-slots", solve_slot_count, 1, 1024, "Concurrent solves of each node")
+        .add_flag("--allow-job-code", allows_job_code,
+                  "Let every holder of the token run models of their own")
         .add_flag("--listen-on-host", listens_on_host,
                   "Listen on each HOST's address, not on all interfaces");
   }
@@ -205,6 +209,8 @@ struct ClusterInitCommand {
       config["seed_addresses"].push_back(fmt::format("{}:{}", hosts[index], port));
     }
     if (solve_slot_count) config["solve_slots"] = *solve_slot_count;
+    if (allows_job_code) config["allow_job_code"] = true;
+    if (get_local_isolation() == pb::ISOLATION_NONE) config["isolation"] = "none";
     return create_or_read_config(host_directory / kNodeConfigFileName, config);
   }
 };

@@ -28,5 +28,7 @@ void add_cluster_init_command(Command& parent);
 void add_node_mode_commands(Command& parent);
 
 void add_model_check_command(Command& parent);
+void add_model_bundle_command(Command& parent);
+void add_model_attach_command(Command& parent);
 
 }  // namespace parareal::cli

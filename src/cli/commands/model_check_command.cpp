@@ -1,13 +1,12 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/jobs/job_file.h"
-#include "cli/jobs/model_isolation.h"
+#include "cli/jobs/job_model.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/progress_bars.h"
 #include "common/limits.h"
 #include "model_check/model_check.h"
-#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {
@@ -38,25 +37,23 @@ struct ModelCheckCommand {
   }
 
   // Prints the report, and returns whether the model has passed.
-  Result<nlohmann::json> check_job(const LoadedJob& job) {
-    const Result<const PararealModel*> model =
-        load_model(job.get_problem().model().name(), get_default_model_directory());
+  Result<bool> check_job(const LoadedJob& job) {
+    const Result<const PararealModel*> model = load_job_model(job);
     if (!model) return job.attribute_error(model.error());
     const Result<model_check::Report> report = check_with_progress(**model, job);
     if (!report) return job.attribute_error(report.error());
     print_warnings(job.source, report->warnings);
     print_result(format_report_json(*report), format_report_text(*report));
     RETURN_IF_ERROR(check_standard_output());
-    return nlohmann::json(report->is_passed());
+    return report->is_passed();
   }
 
   Result<ExitCode> execute() {
     const Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
-    const Result<nlohmann::json> is_passed =
-        run_in_model_process(*job, [&] { return check_job(*job); });
+    const Result<bool> is_passed = check_job(*job);
     RETURN_IF_ERROR(is_passed);
-    return is_passed->get<bool>() ? ExitCode::kSuccess : ExitCode::kFailure;
+    return *is_passed ? ExitCode::kSuccess : ExitCode::kFailure;
   }
 };
 

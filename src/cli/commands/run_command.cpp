@@ -88,7 +88,7 @@ struct RunCommand {
 
   Result<ExitCode> execute() {
     const Result<std::vector<LoadedJob>> jobs =
-        read_job_files(job_paths, connection, member_selection);
+        read_job_files(job_paths, connection, member_selection, /*request_id=*/"", is_in_process);
     RETURN_IF_ERROR(jobs);
     const bool needs_cluster = !is_in_process && !connection.is_configured();
     if (needs_cluster && output_directory.empty() && raw_directory.empty()) {

@@ -1,6 +1,5 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
-#include "cli/jobs/model_isolation.h"
 #include "cli/results/verification.h"
 #include "cli/support/console.h"
 
@@ -42,13 +41,7 @@ struct VerifyCommand {
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
     Result<SavedResult> result = SavedResult::open(*run, read_options);
-    const auto verify_run = [&] {
-      // The process that starts the solvers and creates the model must also destroy them.
-      SavedResult owned_result = *std::move(result);
-      return verify_result(owned_result, options);
-    };
-    Result<nlohmann::json> report =
-        result ? run_in_model_process(result->get_job(), verify_run) : result.error();
+    Result<nlohmann::json> report = result ? verify_result(*result, options) : result.error();
     if (!report && report.error().code == ErrorCode::kDataLoss) {
       const std::string& message = report.error().message;
       print_result({{"run_id", run->get_id()},

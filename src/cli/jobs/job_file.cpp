@@ -6,8 +6,8 @@
 
 #include "cli/jobs/continuation.h"
 #include "cli/jobs/ensemble.h"
+#include "cli/jobs/job_description.h"
 #include "cli/jobs/job_resolver.h"
-#include "cli/jobs/model_isolation.h"
 #include "cli/jobs/ocean_job.h"
 #include "cli/jobs/resubmission.h"
 #include "cli/jobs/submission.h"
@@ -18,6 +18,7 @@
 #include "common/memory_limit.h"
 #include "job/job_json.h"
 #include "protocol/runs/storage_estimate.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -34,6 +35,7 @@ struct Batch {
   std::string request_id{};                  // Of the batch; may be empty.
   size_t job_count = 0;                      // Of the earlier files.
   bool allows_missing_keys = false;
+  Connection* validating_cluster = nullptr;
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -55,6 +57,7 @@ json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
 
 Result<void> load_document(json document, const fs::path& path, Batch& batch, size_t member_offset,
                            LoadedJob& job, const json& varied_keys = json::object()) {
+  job.validating_cluster = batch.validating_cluster;
   const Result<std::vector<std::string>> warnings = batch.resolver.resolve_job(
       std::move(document), path, batch.get_request_id(member_offset), varied_keys, job);
   if (!job.missing_keys.empty()) {
@@ -71,7 +74,8 @@ Result<void> load_document(json document, const fs::path& path, Batch& batch, si
 
 // The number of threads that may create the models of `jobs` concurrently.
 int choose_thread_count(const std::vector<LoadedJob>& jobs) {
-  if (!std::ranges::all_of(jobs, is_model_reentrant)) return 1;
+  // The memory that a plug-in needs is unknown.
+  if (!std::ranges::all_of(jobs, has_proved_model, &LoadedJob::get_problem)) return 1;
   double model_bytes = 0;
   for (const LoadedJob& job : jobs)
     model_bytes = std::max(model_bytes, estimate_ocean_memory_bytes(job.get_problem()));
@@ -164,7 +168,7 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
   return std::vector{std::move(job)};
 }
 
-Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
+Result<void> validate_jobs_locally(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
     if (jobs[index].submitted_status) return {};
     // The cluster completes the original with its own version of the model.
@@ -209,10 +213,11 @@ Result<LoadedJob> inspect_job_file(const fs::path& path, Connection& connection,
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection,
                                               const MemberSelection& selection,
-                                              const std::string& request_id) {
+                                              const std::string& request_id, bool is_local) {
   std::vector<LoadedJob> jobs;
   Batch batch{JobResolver(connection)};
   batch.request_id = request_id;
+  if (!is_local && connection.is_configured()) batch.validating_cluster = &connection;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
     Result<std::vector<LoadedJob>> members = load_job_file(path, selection, batch);
@@ -223,7 +228,7 @@ Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& pa
       ++batch.job_count;
     }
   }
-  RETURN_IF_ERROR(validate_with_installed_models(jobs));
+  RETURN_IF_ERROR(validate_jobs_locally(jobs));
   return jobs;
 }
 

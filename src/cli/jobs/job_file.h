@@ -30,11 +30,13 @@ Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& c
 Result<LoadedJob> inspect_job_file(const std::filesystem::path& path, Connection& connection,
                                    MemberSelection selection);
 
-// Returns one job per selected member, and also lets each model that this host has check its keys.
-// With the batch's `request_id`, a job may have only a submitted_status.
+// Returns one job per selected member, and also lets the models check their keys. It leaves
+// that of a plug-in to a configured cluster, unless `is_local`. With the batch's `request_id`, a
+// job may have only a submitted_status.
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection,
                                               const MemberSelection& selection,
-                                              const std::string& request_id = "");
+                                              const std::string& request_id = "",
+                                              bool is_local = false);
 
 }  // namespace parareal::cli

@@ -3,6 +3,7 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include "cli/jobs/job_bundle.h"
 #include "cli/jobs/job_inheritance.h"
 #include "cli/jobs/model_inheritance.h"
 #include "cli/jobs/ocean_job.h"
@@ -39,6 +40,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
                                                           const json& varied_keys, LoadedJob& job) {
   RETURN_IF_ERROR(apply_file_defaults(path, document));
   const json given_document = document;
+  RETURN_IF_ERROR(read_model_source(document, path.parent_path(), job));
   const Result<ContinuationSource> source = parse_continuation_source(document, path.parent_path());
   RETURN_IF_ERROR(source);
   Result<Continuation> continuation = load_continuation(*source, connection_, request_id);
@@ -61,11 +63,14 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
       earlier_job && source->kind == Kind::kRestartFile) {
     RETURN_IF_ERROR(require_open_edges(*earlier_job, given_document, document));
   }
+  std::vector<std::string> bundle_warnings;
+  RETURN_IF_ERROR(choose_model_bundle(document, continuation->earlier_job, job, bundle_warnings));
   RETURN_IF_ERROR(inherit_job(*source, *std::move(continuation), document, job));
   Result<std::vector<std::string>> warnings =
       validate_job(given_document, varied_keys, document, job);
   store_input_report(inherited_report, job);
   inputs_.share_arrays(job);
+  if (warnings) std::ranges::move(bundle_warnings, std::back_inserter(*warnings));
   return warnings;
 }
 

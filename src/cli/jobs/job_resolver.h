@@ -1,7 +1,8 @@
 // Turns the document of one job into a LoadedJob, in one pass:
 //   1. Parse `continue_from`, and load the state and the earlier job that it names.
 //   2. Read the input files, on the earlier run's grid.
-//   3. Inherit what the document lacks. This follows 2, because it compares the inputs' digests.
+//   3. Choose the bundle, and inherit what the document lacks. This follows 2, because it
+//      compares the inputs' digests.
 //   4. Parse and validate the whole job.
 #pragma once
 

@@ -4,15 +4,16 @@
 #include <mutex>
 
 #include "cli/client/run_checks.h"
+#include "cli/jobs/job_model.h"
+#include "cli/support/local_isolation.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "job/job_conditions.h"
-#include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
-#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 
@@ -38,7 +39,8 @@ Result<void> complete_job(ModelInstance& model, pb::Job& job) {
   Result<pb::StateDescription> description = describe_state(model);
   RETURN_IF_ERROR(description);
   *job.mutable_state_description() = *std::move(description);
-  job.clear_expected_data_files();  // They are this host's.
+  if (job.problem().model().has_bundle())
+    job.mutable_problem()->mutable_model()->mutable_bundle()->set_isolation(get_local_isolation());
   return consume_job_conditions(job);
 }
 
@@ -113,29 +115,19 @@ Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& statu
   RETURN_IF_ERROR(job);
   LoadedJob loaded{"run " + run.get_id(), *std::move(job), {}, {}};
   loaded.part_source = run;
-  if (inherits_thread_variables(loaded.job)) loaded.thread_variables = ThreadVariables::kInherited;
   for (const pb::ModelInput& input : loaded.get_problem().model().inputs()) {
     if (!is_later_part(input.name())) RETURN_IF_ERROR(store_input(input, loaded));
   }
   return loaded;
 }
 
-bool is_model_installed(const LoadedJob& job) {
-  return std::ranges::count(list_model_names(get_default_model_directory()),
-                            job.get_problem().model().name()) > 0;
-}
-
 bool can_validate_locally(const LoadedJob& job) {
-  return is_model_installed(job) && !lacks_placeholder(job.job);
-}
-
-bool is_model_reentrant(const LoadedJob& job) {
-  return job.get_problem().model().name() == ocean_heat::get_model().name;
+  return has_proved_model(job.get_problem()) ||
+         (job.validating_cluster == nullptr && !lacks_placeholder(job.job));
 }
 
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
-  const Result<const PararealModel*> model = load_model(
-      job.get_problem().model().name(), get_default_model_directory(), job.thread_variables);
+  const Result<const PararealModel*> model = load_job_model(job);
   if (!model) return job.attribute_error(model.error());
   std::vector<std::span<const double>> inputs;
   for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
@@ -162,8 +154,6 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
     if (size_bytes == job.get_problem().state_size_bytes()) return instance;
     return refuse_model_files(job, "size of the state");
   }
-  job.job.mutable_problem()->set_inherits_thread_variables(job.thread_variables ==
-                                                           ThreadVariables::kInherited);
   const Result<void> completed = complete_job(**instance, job.job);
   if (!completed) return job.attribute_error(completed.error());
   return instance;

@@ -14,10 +14,15 @@
 #include "common/digest.h"
 #include "netcdf/file/input_error.h"
 #include "protocol/job.pb.h"
-#include "scheme/model/model_instance.h"
-#include "worker/loader/model_environment.h"
+#include "scheme/model/model_description.h"
+
+namespace parareal {
+class PackedBundle;
+}
 
 namespace parareal::cli {
+
+class Connection;
 
 struct LoadedJob {
   std::string source;  // For messages: the path of the job file, or the run.
@@ -30,7 +35,7 @@ struct LoadedJob {
   std::function<std::vector<double>()> compute_initial_state{};
   // The job's number or else the model's, once read_job_files has created the model.
   int slots_per_solve = 1;
-  // If set, `arrays` may lack later parts of split inputs, which this run has.
+  // If set, `arrays` may lack later parts of split inputs. This run has them, and its bundle.
   std::optional<RemoteRun> part_source{};
   int64_t storage_bytes = 0;  // That the run needs, once read_job_files has created the model.
   // See resubmission.h. With a `predecessor_error`, `job` has only its name and predecessor, and
@@ -42,7 +47,12 @@ struct LoadedJob {
   std::vector<netcdf::InputError> missing_keys{};
   std::map<std::string, std::optional<double>> max_adjustments{};
   nlohmann::json input_report = nlohmann::json::object();
-  ThreadVariables thread_variables = ThreadVariables::kFixed;
+  // The blobs of the job's bundle. Null if only the cluster has them, or if it accepts no job code.
+  std::shared_ptr<const PackedBundle> packed_bundle{};
+  // If set, that cluster validates a plug-in's job, so that this host runs none of its code.
+  Connection* validating_cluster = nullptr;
+  // Of the nodes with allow_job_code, unless all have it.
+  std::vector<std::string> validating_urls{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;
@@ -60,30 +70,13 @@ struct LoadedJob {
   Error attribute_error(const Error& error) const;
 };
 
-// What the client needs of a model, apart from its solvers.
-struct ModelDescription {
-  std::string model_id;
-  double step_duration_s;
-  ValueRange value_range;
-  std::vector<double> initial_state;  // Empty unless it was requested.
-  std::vector<ModelField> fields;
-};
-
 // The job of a run whose `status` includes it. Later parts are downloaded when they are needed.
 Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& status);
 
-// Whether this host has the job's model.
-bool is_model_installed(const LoadedJob& job);
-
-// Whether this host can create the job's model. Otherwise only a node validates the job.
+// Whether this host validates the job. Otherwise only a node does.
 bool can_validate_locally(const LoadedJob& job);
 
-// Whether a process may hold several instances of the job's model. Only the built-in model is known
-// to have no global state.
-bool is_model_reentrant(const LoadedJob& job);
-
-// Creates the model in this process, and completes the problem unless it is that of a stored run.
-// Unless the model is reentrant, call it only in a ModelProcess, and once.
+// Creates the model on this host, and completes the problem unless it is that of a stored run.
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job);
 
 // The fields of `model`, with which to label the states of the complete `job`. Fails if they or the

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "cli/jobs/model_isolation.h"
+#include "cli/jobs/job_description.h"
 #include "common/input_parts.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
@@ -22,9 +22,6 @@ namespace {
 using nlohmann::json;
 // Keys of a [model] table. That of an input is "inputs.NAME".
 using KeySet = std::set<std::string>;
-
-// The key that python_adapter.py adds for the files that a constructor reads.
-constexpr const char* kDataDigestKey = "data_files_digest";
 
 bool is_ocean_heat(const LoadedJob& job) {
   return job.get_problem().model().name() == ocean_heat::get_model().name;
@@ -117,12 +114,9 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   if (lacks_placeholder(*parsed_job)) return {};
-  LoadedJob later_job{fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model.")),
-                      *std::move(parsed_job),
-                      job.arrays,
-                      {}};
-  later_job.part_source = job.part_source;
-  later_job.thread_variables = job.thread_variables;
+  LoadedJob later_job = job;
+  later_job.source = fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model."));
+  later_job.job = *std::move(parsed_job);
   RETURN_IF_ERROR(describe_model(later_job));
   return {};
 }
@@ -245,20 +239,17 @@ Result<void> inherit_model(const LoadedJob& earlier_job, json& document, LoadedJ
     return refuse_keys({"name"}, earlier_job, "model");
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
   job.part_source = earlier_job.part_source;
-  job.thread_variables = earlier_job.thread_variables;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
-  const bool gives_data_digest = document["model"].contains(kDataDigestKey);
   const KeySet given_keys = list_keys(document["model"]);
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
-  // Other keys may select other files.
-  if (!changed_keys.empty() && !gives_data_digest) document["model"].erase(kDataDigestKey);
+  document["model"].erase(kDataFilesDigestKey);
   // A changed key may disable an option. Its keys stay in the job for a run that enables it again.
   const auto& unread_keys = earlier_job.get_problem().model().optional_keys();
   KeySet optional_keys = changed_keys.empty() ? KeySet(unread_keys.begin(), unread_keys.end())
                                               : list_keys(earlier_table);
   for (const std::string& key : given_keys) optional_keys.erase(key);
+  optional_keys.erase(kDataFilesDigestKey);
   document["optional_model_keys"] = optional_keys;
-  if (!is_model_installed(earlier_job)) return {};
   return check_plugin_keys(changed_keys, document, job);
 }
 

@@ -7,14 +7,12 @@
 #include <limits>
 #include <random>
 
-#include "cli/jobs/model_isolation.h"
+#include "cli/jobs/job_description.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
-#include "scheme/model/state_description.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
-#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -124,13 +122,6 @@ Result<void> check_value_range(std::span<const ValueRange> variable_ranges,
 
 Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbation,
                                                    LoadedJob& job) {
-  if (!is_model_installed(job)) {
-    return job.attribute_error(make_error(
-        ErrorCode::kInvalidArgument,
-        "model.name=\"{}\" is not installed on this host; ensemble.perturbation requires it to "
-        "compute the initial state",
-        job.get_problem().model().name()));
-  }
   const Result<UnperturbedState> unperturbed = load_unperturbed_state(perturbation, job);
   RETURN_IF_ERROR(unperturbed);
   job.compute_initial_state = [perturbation, values = unperturbed->values,
@@ -153,12 +144,6 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   *parsed_job->mutable_input_report() = job.job.input_report();
   job.job = *std::move(parsed_job);
-  job.job.set_expected_model_id(get_model_id(unperturbed->problem));
-  if (!has_proved_model(unperturbed->problem) &&
-      find_initial_state(unperturbed->problem) == nullptr) {
-    *job.job.mutable_expected_data_files() = unperturbed->fingerprint;
-    job.job.mutable_expected_data_files()->clear_programs();
-  }
   return check_value_range(variable_ranges, perturbation, job);
 }
 
@@ -172,8 +157,7 @@ Result<StatePerturber::UnperturbedState> StatePerturber::load_unperturbed_state(
   Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, model->fields);
   if (!amplitudes) return job.attribute_error(amplitudes.error());
   const UnperturbedState state{share_array(std::move(model->initial_state)),
-                               share_array(*std::move(amplitudes)), job.get_problem(),
-                               job.job.state_description().fingerprint()};
+                               share_array(*std::move(amplitudes)), job.get_problem()};
   const std::lock_guard lock(mutex_);
   return states_[digest] = state;
 }

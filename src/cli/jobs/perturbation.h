@@ -30,7 +30,6 @@ class StatePerturber {
     std::shared_ptr<const std::vector<double>> values;
     std::shared_ptr<const std::vector<double>> amplitudes;
     pb::Problem problem;  // Complete.
-    pb::ModelFingerprint fingerprint;
   };
 
   Result<UnperturbedState> load_unperturbed_state(const Perturbation& perturbation, LoadedJob job);

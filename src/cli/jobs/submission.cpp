@@ -7,7 +7,8 @@
 #include <random>
 #include <set>
 
-#include "cli/jobs/upload_renewer.h"
+#include "bundle/packing/bundle_builder.h"
+#include "cli/jobs/blob_upload.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
@@ -16,6 +17,7 @@
 #include "common/run_id.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -83,69 +85,21 @@ void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch
   }
 }
 
-Result<void> upload_inputs(const ClusterClient& client, const std::string& node_url,
-                           std::span<const LoadedJob> jobs,
-                           const std::function<bool(const pb::ModelInput&)>& is_selected) {
-  const std::jthread renewal = start_upload_renewal(client, node_url, jobs);
-  std::set<Digest> uploaded_digests;
-  for (const LoadedJob& job : jobs) {
-    for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
-      const Digest& digest = input.blob().digest();
-      if (!is_selected(input) || !uploaded_digests.insert(digest).second) continue;
-      const auto values = job.load_input(input);
-      RETURN_IF_ERROR(values);
-      const HttpRequest request{.method = "PUT",
-                                .target = "/v1/blobs/" + format_hex(digest),
-                                .body = std::as_bytes(std::span(**values)),
-                                .content_type = "application/octet-stream"};
-      RETURN_IF_ERROR(client.send_to_node(node_url, request));
-    }
-  }
-  return {};
-}
-
-// The node that receives `body` must have the inputs of `jobs`. It often has their later parts
-// already, from an earlier member, predecessor or plan.
-Result<json> post_to_node(const ClusterClient& client, const std::string& node_url,
-                          const std::string& target, const json& body,
-                          std::span<const LoadedJob> jobs) {
-  const auto is_part = [](const pb::ModelInput& input) { return is_later_part(input.name()); };
-  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, std::not_fn(is_part)));
-  std::set<std::string> messages;
-  while (true) {
-    Result<json> response = client.call_node(node_url, "POST", target, body);
-    if (response || !response.error().message.ends_with(kMissingInputDescription) ||
-        !messages.insert(response.error().message).second) {
-      return response;
-    }
-    // The input that the error names may have expired during the later uploads.
-    RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, [&](const pb::ModelInput& input) {
-      return (messages.size() == 1 && is_part(input)) ||
-             response.error().message.find(format_hex(input.blob().digest())) != std::string::npos;
-    }));
-  }
-}
-
-Result<json> post_with_inputs(ClusterClient& client, const std::string& target, const json& body,
-                              std::span<const LoadedJob> jobs,
-                              const std::vector<std::string>& preferred_urls = {}) {
-  json document;
-  const auto try_node = [&](const std::string& node_url) -> Result<void> {
-    Result<json> response = post_to_node(client, node_url, target, body, jobs);
-    RETURN_IF_ERROR(response);
-    document = *std::move(response);
+// Returns the storage that the runs of the jobs at `indexes` need. Of the jobs that read_job_files
+// has validated, a node validates only one for each bundle and slot count.
+Result<int64_t> validate_on_nodes(ClusterClient& client, std::span<const LoadedJob> jobs,
+                                  const std::vector<size_t>& indexes) {
+  std::atomic<int64_t> storage_bytes = 0;
+  const auto validate_job = [&](size_t index) -> Result<void> {
+    const json body{{"jobs", json::array({format_job(jobs[index].job)})}};
+    const Result<json> plan = post_with_blobs(
+        client, "/v1/plan?sample=0", body, jobs.subspan(index, 1), index % kSubmissionThreadCount);
+    if (!plan) return jobs[index].attribute_error(plan.error());
+    storage_bytes += plan->value(json::json_pointer("/jobs/0/storage_bytes"), int64_t{0});
     return {};
   };
-  RETURN_IF_ERROR(client.retry_on_nodes(try_node, preferred_urls));
-  return document;
-}
-
-// Applies the nodes' checks to the jobs at `indexes`. read_job_files has validated the installed
-// models' keys, so a node validates only one such job of each model and slot count.
-Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
-                           const std::vector<size_t>& indexes) {
-  std::set<json> validated_keys;
-  int64_t storage_bytes = 0;
+  std::set<std::pair<Digest, int>> validated_keys;
+  std::vector<size_t> remaining_indexes;
   for (const size_t index : indexes) {
     const LoadedJob& job = jobs[index];
     if (job.submitted_status) continue;
@@ -153,18 +107,29 @@ Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> job
         !checked && !job.job.awaits_predecessor()) {
       return job.attribute_error(checked.error());
     }
-    const json key{job.get_problem().model().name(), job.job.expected_model_id(),
-                   job.job.expected_data_files().SerializeAsString(), job.slots_per_solve};
-    const bool runs_on_any_node = is_model_reentrant(job) && job.slots_per_solve == 1;
-    if (can_validate_locally(job) && (runs_on_any_node || !validated_keys.insert(key).second)) {
+    const bool runs_on_any_node = has_proved_model(job.get_problem()) && job.slots_per_solve == 1;
+    const Digest& bundle_digest = job.get_problem().model().bundle().digest();
+    // The first job of a bundle uploads it, and the other nodes then copy it from that one.
+    if (!runs_on_any_node && validated_keys.emplace(bundle_digest, job.slots_per_solve).second) {
+      RETURN_IF_ERROR(validate_job(index));
+    } else if (can_validate_locally(job)) {
       storage_bytes += job.storage_bytes;
-      continue;
+    } else {
+      remaining_indexes.push_back(index);
     }
-    const json body{{"jobs", json::array({format_job(job.job)})}};
-    const Result<json> plan = post_with_inputs(client, "/v1/plan?sample=0", body, {&job, 1});
-    if (!plan) return job.attribute_error(plan.error());
-    storage_bytes += plan->value("storage_bytes", int64_t{0});
   }
+  RETURN_IF_ERROR(
+      run_in_parallel(static_cast<int>(remaining_indexes.size()), kSubmissionThreadCount,
+                      [&](int offset) { return validate_job(remaining_indexes[offset]); }));
+  return storage_bytes.load();
+}
+
+// Applies the nodes' checks to the jobs at `indexes`.
+Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
+                           const std::vector<size_t>& indexes) {
+  const Result<int64_t> needed_bytes = validate_on_nodes(client, jobs, indexes);
+  RETURN_IF_ERROR(needed_bytes);
+  const int64_t storage_bytes = *needed_bytes;
   const Result<json> cluster = client.call("GET", "/v1/cluster");
   RETURN_IF_ERROR(cluster);
   if (const int64_t active_count = cluster->value("active_run_count", int64_t{0});
@@ -244,6 +209,10 @@ std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job)
   int64_t input_size_bytes = 1;
   for (const pb::ModelInput& input : job.get_problem().model().inputs())
     input_size_bytes += input.blob().size_bytes();
+  if (job.packed_bundle) {
+    for (const SizedDigest& blob : job.packed_bundle->get_bundle().blobs)
+      input_size_bytes += blob.size_bytes;
+  }
   std::ranges::shuffle(urls, std::random_device());
   urls.resize(std::min<int64_t>(
       {std::ssize(urls), kMaxSampledNodeCount, kMaxSampleUploadBytes / input_size_bytes}));
@@ -286,8 +255,10 @@ std::string format_request_id(const std::string& batch_id, size_t job_index) {
 Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
   json body;
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
+  // The peers then copy the bundle from one node.
+  if (jobs.front().packed_bundle) RETURN_IF_ERROR(validate_on_nodes(client, jobs, {0}));
   body["peer_serial_durations_s"] = sample_on_peers(client, jobs.front());
-  return post_with_inputs(client, "/v1/plan", body, jobs);
+  return post_with_blobs(client, "/v1/plan", body, jobs);
 }
 
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
@@ -319,13 +290,10 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
       body["input_report"] = report;
     const std::optional<json>& submitted_status = jobs[index].submitted_status;
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
-    const std::vector<std::string>& urls = client.get_node_urls();
-    Result<json> status =
-        submitted_status
-            ? Result<json>(*submitted_status)
-            : post_with_inputs(
-                  client, "/v1/runs", body, jobs.subspan(index, 1),
-                  {urls[uploading_indexes[index] % kSubmissionThreadCount % urls.size()]});
+    Result<json> status = submitted_status
+                              ? Result<json>(*submitted_status)
+                              : post_with_blobs(client, "/v1/runs", body, jobs.subspan(index, 1),
+                                                uploading_indexes[index] % kSubmissionThreadCount);
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;

@@ -73,7 +73,7 @@ Result<void> write_diagnostics(const SavedResult& result, int thread_count, Resu
 // `slice_offset` counts the slices of the earlier runs in `output`.
 Result<void> write_run(SavedResult& result, const StepSelection& selection, int slice_offset,
                        ResultOutput& output) {
-  const int thread_count = result.has_solvers() ? result.get_solvers().get_process_count()
+  const int thread_count = result.has_solvers() ? result.get_solvers().get_solver_count()
                                                 : result.get_thread_count(/*is_solving=*/false);
   if (output.needs_states()) {
     RETURN_IF_ERROR(write_states(result, selection, slice_offset, thread_count, output));

@@ -3,19 +3,20 @@
 #include <algorithm>
 #include <future>
 
-#include "cli/jobs/model_isolation.h"
+#include "cli/jobs/job_description.h"
+#include "cli/jobs/job_model.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
-#include "cli/support/temporary_paths.h"
+#include "job/bundle_json.h"
 #include "job/certificate_json.h"
 #include "job/initial_error.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_description.h"
-#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {
@@ -140,12 +141,11 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
 Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutput& output) {
   const pb::Problem& problem = job.get_problem();
   print_warnings(job.source, get_problem_warnings(problem));
-  const Result<const PararealModel*> model =
-      load_model(problem.model().name(), get_default_model_directory());
+  const Result<const PararealModel*> model = load_job_model(job);
   RETURN_IF_ERROR(model);
   BackgroundWriter writer(output);
   const InProcessOptions executor_options{
-      .thread_count = is_model_reentrant(job) ? get_core_count() : 1,
+      .thread_count = has_proved_model(problem) ? get_core_count() : 1,
       .on_accepted =
           [&](const pb::Certificate& certificate, std::span<const double> /*start*/,
               std::span<const double> state) {
@@ -169,7 +169,7 @@ Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutpu
   return status;
 }
 
-Result<nlohmann::json> solve_in_model_process(
+Result<nlohmann::json> solve_job_locally(
     LoadedJob& job, const OutputOptions& options, bool is_in_process,
     const std::function<Result<nlohmann::json>(LoadedJob&, ResultOutput&)>& write_result) {
   if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
@@ -179,27 +179,23 @@ Result<nlohmann::json> solve_in_model_process(
   RETURN_IF_ERROR(model);
   ResultSource source{job, &*model, "", job.get_problem().slice_count()};
   source.is_in_process = is_in_process;
-  Result<nlohmann::json> summary = run_in_model_process(job, [&]() -> Result<nlohmann::json> {
-    // The output comes first, because the model may change the working directory.
-    const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(options, source);
-    RETURN_IF_ERROR(output);
-    RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory(),
-                                        job.thread_variables));
-    return write_result(job, **output);
-  });
-  // A model that dies runs no destructor, so this process removes its incomplete output.
-  if (!summary) remove_temporary_paths();
+  const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(options, source);
+  RETURN_IF_ERROR(output);
+  Result<nlohmann::json> summary = write_result(job, **output);
+  if (const pb::ModelSpecification& specification = job.get_problem().model();
+      summary && specification.has_bundle())
+    summary->update(format_bundle_status(specification.bundle()));
   return summary;
 }
 
 }  // namespace
 
 Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
-  return solve_in_model_process(job, options, /*is_in_process=*/false, write_serial_result);
+  return solve_job_locally(job, options, /*is_in_process=*/false, write_serial_result);
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
-  return solve_in_model_process(job, options, /*is_in_process=*/true, write_in_process_result);
+  return solve_job_locally(job, options, /*is_in_process=*/true, write_in_process_result);
 }
 
 }  // namespace parareal::cli

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "cli/client/run_checks.h"
-#include "cli/jobs/model_isolation.h"
+#include "cli/jobs/job_description.h"
+#include "cli/jobs/job_model.h"
 #include "cli/results/step_selection.h"
 #include "cli/support/parallel.h"
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
 #include "job/slice_selector.h"
 #include "scheme/problem/problem.h"
-#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {
@@ -34,6 +34,7 @@ Error describe_incomplete_run(const nlohmann::json& status) {
 void ReadOptions::add_options(Command& command) {
   command.add_flag("--partial", allows_partial, "Accept a run that is not complete")
       .add_number("--parallel", parallelism, 1, kMaxParallelism, "Slices to process at once");
+  add_model_option(command);
 }
 
 Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& options) {
@@ -53,8 +54,8 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<pb::Job> job = parse_stored_job(result.status_);
   RETURN_IF_ERROR(job);
   result.job_.job = *std::move(job);
-  if (inherits_thread_variables(result.job_.job))
-    result.job_.thread_variables = ThreadVariables::kInherited;
+  result.job_.source = "run " + run.get_id();
+  result.job_.part_source = run;
   // Any slices would belong to the job with which the run has started since, and to its bound.
   if (result.job_.job.awaits_predecessor()) return result;
   Result<std::vector<SavedSlice>> slices =
@@ -81,9 +82,7 @@ Result<void> SavedResult::download_inputs() {
   if (!job_.arrays.empty()) return {};
   Result<LoadedJob> job = download_job(run_, status_);
   RETURN_IF_ERROR(job);
-  job_.source = job->source;
   job_.arrays = std::move(job->arrays);
-  job_.part_source = run_;
   return {};
 }
 
@@ -93,19 +92,8 @@ Result<void> SavedResult::download_all_inputs() {
 }
 
 Result<void> SavedResult::start_solvers(int solver_count) {
-  RETURN_IF_ERROR(download_all_inputs());  // A child process cannot use this one's connections.
-  if (solver_count > 0) {
-    const auto model = run_in_model_process(job_, [&]() -> Result<nlohmann::json> {
-      RETURN_IF_ERROR(load_unedited_model(job_.get_problem().model(), get_default_model_directory(),
-                                          job_.thread_variables));
-      return nlohmann::json();
-    });
-    if (!model && model.error().code != ErrorCode::kConflict) return model.error();
-    if (!model) file_conflict_ = model.error();
-  }
-  Result<std::unique_ptr<SolverPool>> solvers = SolverPool::start(job_, solver_count);
-  RETURN_IF_ERROR(solvers);
-  solvers_ = *std::move(solvers);
+  RETURN_IF_ERROR(download_all_inputs());
+  solvers_ = std::make_unique<SolverPool>(job_, solver_count);
   return {};
 }
 
@@ -114,14 +102,14 @@ Result<void> SavedResult::check_solvers(int slice_index, int64_t step_index,
   const int64_t end_step_index = get_end_step_index(job_.get_problem(), slice_index);
   RETURN_IF_ERROR(solvers_->advance_fine(state, step_index, end_step_index - step_index));
   if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};
-  return file_conflict_.value_or(
-      make_error(ErrorCode::kModelFailure,
-                 "the model on this host does not reproduce the output of slice_index={} of run "
-                 "{}, so the states within that slice cannot be regenerated here",
-                 slice_index, run_.get_id()));
+  return make_error(ErrorCode::kModelFailure,
+                    "the model on this host does not reproduce the output of slice_index={} of run "
+                    "{}, so the states within that slice cannot be regenerated here",
+                    slice_index, run_.get_id());
 }
 
 Result<ModelDescription> SavedResult::load_model_description() {
+  if (job_.job.has_model_description()) return describe_model(job_);
   RETURN_IF_ERROR(download_inputs());
   Result<ModelDescription> model = describe_model(job_);
   if (model || !lacks_placeholder(job_.job)) return model;

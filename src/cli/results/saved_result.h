@@ -20,7 +20,7 @@ struct ReadOptions {
   std::optional<int> slice_selector{};
   bool allows_unverified = false;  // See has_unverifiable_model.
 
-  // Adds --partial and --parallel.
+  // Adds --partial, --parallel and --model.
   void add_options(Command& command);
 };
 
@@ -37,15 +37,12 @@ class SavedResult {
 
   // Without it, a model downloads each later part of a split input when it reads it.
   Result<void> download_all_inputs();
-  // Starts the processes of get_solvers, under the conditions of SolverPool::start.
+  // Creates the pool of get_solvers.
   Result<void> start_solvers(int solver_count);
-  // Set by start_solvers if this host's files of the model are not those of the run.
-  const std::optional<Error>& get_file_conflict() const { return file_conflict_; }
   // Fails unless the solvers advance `state` from `step_index` to the slice's output. Thread-safe.
   Result<void> check_solvers(int slice_index, int64_t step_index, std::vector<double> state) const;
   void stop_solvers() { solvers_.reset(); }
-  // Both fail unless this host has the run's version of the fine solver. load_model has the
-  // conditions of create_model.
+  // Runs no code of a plug-in if the run has stored its description.
   Result<ModelDescription> load_model_description();
   Result<void> load_model();
   // Also frees the job's inputs, which only a model needs.
@@ -81,7 +78,6 @@ class SavedResult {
   LoadedJob job_;
   std::vector<SavedSlice> slices_;
   std::unique_ptr<SolverPool> solvers_;
-  std::optional<Error> file_conflict_;
   std::unique_ptr<ModelInstance> model_;
 };
 

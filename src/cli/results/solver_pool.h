@@ -1,35 +1,32 @@
-// Fine solves in child processes, because a process may hold only one instance of a model.
+// Concurrent fine solves, each on an instance of the model of its own.
 #pragma once
 
-#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
-#include "worker/loader/model_process.h"
 
 namespace parareal::cli {
 
 class SolverPool {
  public:
-  // Call it while this process has one thread, and before it creates any model.
-  static Result<std::unique_ptr<SolverPool>> start(const LoadedJob& job, int process_count);
-  SolverPool(const SolverPool&) = delete;
+  // `job` is complete. `solver_count` is the number of threads that should use the pool.
+  SolverPool(LoadedJob job, int solver_count) : job_(std::move(job)), solver_count_(solver_count) {}
 
-  int get_process_count() const { return static_cast<int>(processes_.size()); }
+  int get_solver_count() const { return solver_count_; }
 
-  // Thread-safe; blocks while all processes are busy.
+  // Thread-safe. Creates an instance if none is idle, so an unused pool needs no memory.
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
 
  private:
-  SolverPool() = default;
+  Result<std::unique_ptr<ModelInstance>> acquire_model();
 
-  std::vector<std::unique_ptr<ModelProcess>> processes_;
+  const LoadedJob job_;
+  const int solver_count_;
   std::mutex mutex_;
-  std::condition_variable socket_returned_;
-  std::vector<int> idle_sockets_;
+  std::vector<std::unique_ptr<ModelInstance>> idle_models_;
 };
 
 }  // namespace parareal::cli

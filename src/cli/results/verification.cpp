@@ -5,6 +5,7 @@
 #include "cli/support/progress_bars.h"
 #include "scheme/certificate/certificate_chain.h"
 #include "scheme/certificate/inherited_error.h"
+#include "scheme/model/state_description.h"
 #include "scheme/output/packing.h"
 #include "scheme/output/record_assembler.h"
 #include "scheme/output/region.h"
@@ -38,9 +39,9 @@ Result<void> recompute_output(const SavedResult& result, const SliceStates& slic
                          std::bind_front(&SolverPool::advance_fine, &result.get_solvers()));
   RETURN_IF_ERROR(diagnostics);
   if (compute_digest(state) != slice.certificate->output().digest()) {
-    return result.get_file_conflict().value_or(make_error(
-        ErrorCode::kDataLoss, "slice_index={}: the output is not the fine solve of the start state",
-        slice_index));
+    return make_error(ErrorCode::kDataLoss,
+                      "slice_index={}: the output is not the fine solve of the start state",
+                      slice_index);
   }
   if (are_certified_diagnostics(slice, *diagnostics)) return {};
   return make_error(
@@ -62,7 +63,7 @@ Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
 
 // The certificates rest on the run's stored constants, which must cover those of this host's model.
 Result<void> check_growth_bound(const SavedResult& result, const pb::Certificate& certificate) {
-  if (certificate.error_bound() == 0) return {};
+  if (certificate.error_bound() == 0 || result.get_model() == nullptr) return {};
   if (result.get_model()->get_model().get_error_bounds == nullptr) {
     return make_error(ErrorCode::kDataLoss,
                       "slice_index={} has error_bound={}; the model declares no bounds",
@@ -153,6 +154,25 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
   return std::max(start_error, end_error);
 }
 
+// Also loads the model, unless the run has stored its description and no solve is requested.
+Result<std::vector<double>> load_initial_state(SavedResult& result,
+                                               const VerificationOptions& options) {
+  const pb::Job& job = result.get_job().job;
+  if (job.has_model_description() && !options.compares_with_serial && !options.recomputes_outputs) {
+    if (const pb::Blob* input = find_initial_state(job.problem()))
+      return result.get_run().download_blob(*input);
+    if (job.model_description().has_initial_state())
+      return result.get_run().download_blob(job.model_description().initial_state());
+    // The checker compares it with the initial state's digest in the first certificate.
+    return result.download_start_state(0);
+  }
+  RETURN_IF_ERROR(result.download_all_inputs());
+  RETURN_IF_ERROR(result.load_model());
+  std::vector<double> state(result.get_model()->get_info().value_count);
+  RETURN_IF_ERROR(result.get_model()->write_initial_state(state));
+  return state;
+}
+
 }  // namespace
 
 Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOptions& options) {
@@ -163,13 +183,12 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
                         {"tolerance", problem.tolerance()},
                         {"error_bound", 0.0}};
   // A queued run has no slices, and no initial state, which `create` may require.
-  if (result.get_job().job.awaits_predecessor()) return report;
+  if (slice_count == 0) return report;
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
-  RETURN_IF_ERROR(result.download_all_inputs());
-  RETURN_IF_ERROR(result.load_model());
-  std::vector<double> serial_state(result.get_model()->get_info().value_count);
-  RETURN_IF_ERROR(result.get_model()->write_initial_state(serial_state));
+  Result<std::vector<double>> initial_state = load_initial_state(result, options);
+  RETURN_IF_ERROR(initial_state);
+  std::vector<double> serial_state = *std::move(initial_state);
   CertificateChainChecker checker(problem, serial_state);
 
   const auto produce = [&](int slice_index, const Pipeline::Sink& emit) -> Result<void> {

@@ -6,6 +6,7 @@
 
 #include "common/digest.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -74,6 +75,12 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"predecessor_run_id", description.predecessor_run_id},
        {"model_name", problem.model().name()},
        {"model_version", problem.model().version()},
+       {"model_bundle_sha256", format_hex(problem.model().bundle().digest())},
+       {"model_isolation",
+        problem.model().has_bundle()
+            ? std::string(
+                  kIsolationNames[problem.model().bundle().isolation() == pb::ISOLATION_NONE])
+            : ""},
        {"problem_sha256", format_hex(compute_problem_digest(problem))},
        {"input_report", fmt::to_string(fmt::join(description.input_report, "\n\n"))},
        {"job", description.job_json}});

@@ -4,11 +4,9 @@
 
 #include <memory>
 
-#include "common/run_id.h"
 #include "protocol/client/blob_gathering.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
-#include "protocol/client/model_comparison.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
@@ -76,17 +74,8 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
                                      : gossip_.check_seed_majority();
   if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
-    case pb::ClientRequest::kSubmit: {
-      const auto handle_comparison = [this, request, handler](const Result<void>& outcome) {
-        if (!outcome) return handler(make_error_response(outcome.error()));
-        submit_job(context_, blobs_, loads_, reservations_, request, handler);
-      };
-      if (context_.catalog.find(compute_run_id(request.submit().request_id())))
-        return handle_comparison({});
-      const pb::Job& job = request.submit().job();
-      return compare_model_files(context_, job.problem(), job.state_description(),
-                                 handle_comparison);
-    }
+    case pb::ClientRequest::kSubmit:
+      return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));
     case pb::ClientRequest::kGetRun:
       return route_request(context_, request.get_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kCancelRun:
@@ -155,19 +144,7 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
     fault.set_node_fault(space.error().message);
     decline_start(fault, handler);
   };
-  const pb::ClientRequest::DequeueRun& start = request.dequeue_run();
-  compare_model_files(context_, start.problem(), start.state_description(),
-                      [=, this](const Result<void>& outcome) {
-                        if (outcome) return distribute_inputs(context_, value, handle_inputs);
-                        pb::ClientRequest::DequeueRun refusal;
-                        refusal.set_run_id(run_id);
-                        if (outcome.error().code == ErrorCode::kUnavailable) {
-                          refusal.set_node_fault(outcome.error().message);
-                        } else {
-                          refusal.set_refusal(outcome.error().message);
-                        }
-                        decline_start(refusal, handler);
-                      });
+  distribute_inputs(context_, value, handle_inputs);
 }
 
 void ClientService::attach_model(const pb::ClientRequest& request, const ResponseHandler& handler) {
@@ -197,9 +174,8 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
                            handler = std::move(handler)](pb::ClientResponse response) {
     if (!response.run().is_queued()) return handler(std::move(response));
     const std::string& run_id = request.run_id();
-    const bool has_model_mismatch = is_model_mismatch(request.refusal());
-    const auto failed_names = confirm_slice_failure(
-        context_.membership, run_id, response.run().job().problem(), 0, has_model_mismatch);
+    const auto failed_names =
+        confirm_slice_failure(context_.membership, run_id, response.run().job().problem(), 0);
     if (request.has_refusal() && failed_names) {
       pb::ClientRequest failure_request;
       failure_request.mutable_dequeue_run()->set_run_id(run_id);
@@ -215,7 +191,6 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
     decline.set_run_id(run_id);
     decline.set_decline_count(published ? published->decline_count() + 1 : 1);
     decline.set_has_worker_died(request.has_refusal());
-    decline.set_has_model_mismatch(has_model_mismatch);
     decline.set_start_failure(
         fmt::format("node {} could not start the run: {:.300}", context_.runtime.get_name(),
                     request.has_refusal() ? request.refusal() : request.node_fault()));
@@ -279,6 +254,8 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   std::string loss_description = "has no readable copy on a live node, and cannot be replayed: ";
   if (!request->may_replay()) {
     loss_description += "it is an input of the job";
+  } else if (awaits_model(context_.membership, run.job().problem())) {
+    loss_description += fmt::format("the run needs `parareal model attach {} PATH`", run.run_id());
   } else if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
     loss_description += failure->message();
   } else {

@@ -7,7 +7,6 @@
 #include "common/run_id.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/core/failure.h"
-#include "protocol/placement/model_versions.h"
 #include "protocol/placement/record_group.h"
 #include "protocol/record/proposal.h"
 #include "protocol/runs/run_directory.h"
@@ -92,7 +91,6 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
   RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
-  RETURN_IF_ERROR(check_model_files(context.membership, job.problem()));
   for (const JobBlob& input : list_job_blobs(job)) {
     if (!blobs.contains(input.blob.digest())) {
       return make_error(ErrorCode::kUnavailable, "{} is not on node {}; upload it again",

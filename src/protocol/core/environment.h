@@ -101,12 +101,6 @@ class Environment {
   virtual void suspend_task(TaskId task_id) = 0;
   virtual void resume_task(TaskId task_id) = 0;
   virtual void cancel_task(TaskId task_id) = 0;
-  // May call `handler` later, as an event of its own. kConflict means that this node's files
-  // differ, and an error that ends with kMissingInputDescription that it needs the problem's
-  // inputs.
-  virtual void compare_model_files(const pb::Problem& /*problem*/,
-                                   const pb::ModelFingerprint& /*fingerprint*/,
-                                   const std::function<void(const Result<void>&)>& /*handler*/) {}
   // Null if this node runs no gangs.
   virtual GangEnvironment* get_gang_environment() { return nullptr; }
 

@@ -6,8 +6,7 @@
 namespace parareal {
 namespace {
 
-// A run fails once its workers have died on this many nodes, or on all that are left. A node
-// with other model files does not count, since any number of nodes may be outdated.
+// A run fails once its workers have died on this many nodes, or on all that are left.
 constexpr size_t kMaxFailedNodeCount = 4;
 // With fewer nodes, some of which are faulty, each other one must have declined the slice this
 // often.
@@ -26,10 +25,8 @@ bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* de
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
-                                                              int slice_index,
-                                                              bool has_model_mismatch) {
+                                                              int slice_index) {
   std::vector<std::string> failed_names;
-  size_t matching_failed_count = 0;
   bool has_untried_node = false;
   bool has_live_untried_node = false;
   bool has_absent_node = false;
@@ -46,8 +43,6 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
     if (member == &membership.get_self() || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
-      matching_failed_count +=
-          !(member == &membership.get_self() ? has_model_mismatch : other->has_model_mismatch());
       if (!membership.is_eligible(member->name())) {
         has_absent_node = true;
       } else if (!membership.can_compute(member->name(), get_model_id(problem))) {
@@ -72,7 +67,7 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     return std::nullopt;
   }
   // A faulty node that is cut off from the others must not fail the run alone.
-  if (matching_failed_count < kMaxFailedNodeCount &&
+  if (failed_names.size() < kMaxFailedNodeCount &&
       (failed_names.size() == 1 ? has_untried_node : has_live_untried_node)) {
     return std::nullopt;
   }

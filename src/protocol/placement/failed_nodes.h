@@ -10,12 +10,10 @@
 namespace parareal {
 
 // Returns this node and those whose decline of the slice has `has_worker_died`, if they are enough
-// to fail the run. Otherwise another node should try. `has_model_mismatch` describes this node's
-// failure, as in pb::DeclinedSlice.
+// to fail the run. Otherwise another node should try.
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
-                                                              int slice_index,
-                                                              bool has_model_mismatch);
+                                                              int slice_index);
 
 }  // namespace parareal

@@ -19,9 +19,4 @@ bool runs_fine_solver(const pb::Member& member, const pb::Problem& problem);
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 
-// Refuses a new job unless, of the live nodes with its model, most have its version and files.
-// Equal jobs would otherwise get different results. The error is kUnavailable if other nodes can
-// accept the job.
-Result<void> check_model_files(const Membership& membership, const pb::Problem& problem);
-
 }  // namespace parareal

@@ -9,6 +9,7 @@
 #include "scheme/output/interval.h"
 #include "scheme/problem/ocean_defaults.h"
 #include "scheme/problem/parameter_reader.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -38,6 +39,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_inherits_edges();
   copy.clear_is_sampling_explicit();
   copy.clear_state_description();
+  copy.clear_model_description();
   copy.clear_overrides_digest();
   copy.clear_input_report();
   copy.clear_has_other_initial_state();
@@ -135,6 +137,14 @@ bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
          job.predecessor_run_id() == stored_job.predecessor_run_id();
 }
 
+// A run of an earlier release has no bundle of its own, and a job may leave its choice to the node.
+bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  const pb::ModelBundle& stored_bundle = stored_job.problem().model().bundle();
+  return !has_own_bundle(stored_job.problem()) ||
+         std::ranges::count(submission.defaulted_parameter_keys(), kDefaultedBundleKey) > 0 ||
+         stored_bundle.digest() == submission.job().problem().model().bundle().digest();
+}
+
 }  // namespace
 
 std::string get_initial_state_digest(const pb::Problem& problem) {
@@ -143,6 +153,7 @@ std::string get_initial_state_digest(const pb::Problem& problem) {
 }
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  if (!has_same_bundle(submission, stored_job)) return false;
   if (!repeats_queued_job_file(submission.job(), stored_job) &&
       (!has_same_predecessor(submission.job(), stored_job) ||
        !has_same_error_bound(submission, stored_job))) {
@@ -154,11 +165,14 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
     // A default that release 8fb0f03 stored, and that the job lacks, is listed with its value.
     if (added_keys.contains(format_assignment(parameter)) &&
-        !stored_job.state_description().has_fingerprint()) {
+        !stored_job.state_description().has_fingerprint() &&
+        !has_own_bundle(stored_job.problem())) {
       omitted_keys.insert(parameter.key());
     }
     added_keys.erase(parameter.key());
   }
+  added_keys.insert(kDataFilesDigestKey);
+  omitted_keys.insert(kDataFilesDigestKey);
   std::set<std::string> ignored_input_names;
   // The predecessor identifies an initial state that one of the jobs does not have yet.
   if (submission.job().awaits_predecessor() || stored_job.awaits_predecessor()) {

@@ -35,10 +35,8 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     return publish_decline();
   }
 
-  decline.set_has_model_mismatch(is_model_mismatch(outcome.message));
   const auto failed_names =
-      confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_,
-                            decline.has_model_mismatch());
+      confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_);
   if (!failed_names) {
     decline.set_has_worker_died(true);
     return publish_decline();

@@ -27,9 +27,11 @@ Result<ModelDescription> read_model_description(ModelInstance& model, bool inclu
   RETURN_IF_ERROR(fields);
   ModelDescription description{model.get_info().step_duration_s, model.get_value_range(),
                                *std::move(fields)};
-  if (!includes_initial_state) return description;
-  description.initial_state.resize(model.get_info().value_count);
-  RETURN_IF_ERROR(model.write_initial_state(description.initial_state));
+  if (includes_initial_state) {
+    description.initial_state.resize(model.get_info().value_count);
+    RETURN_IF_ERROR(model.write_initial_state(description.initial_state));
+  }
+  RETURN_IF_ERROR(model.check_results());
   return description;
 }
 

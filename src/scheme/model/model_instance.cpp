@@ -21,8 +21,6 @@ namespace parareal {
 namespace {
 
 constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
-// Stored jobs of Python models may have this key, which no model reads.
-constexpr const char* kDataFilesDigestKey = "data_files_digest";
 
 // What PararealConfig::host points to during `create`.
 struct ConfigHost {

@@ -23,6 +23,8 @@ namespace parareal {
 
 // An input with this name replaces the model's initial state, to continue an earlier run.
 inline constexpr const char* kInitialStateInputName = "initial_state";
+// Stored jobs of Python models may have this key, which no model reads.
+inline constexpr const char* kDataFilesDigestKey = "data_files_digest";
 
 struct CoarseEstimate {
   double work;  // In fine steps.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ struct CompletedProblem {
   std::vector<std::string> omitted_defaults{};  // See ParameterReader::list_omitted_defaults.
   // Unless empty, the refusal of a job that does not inherit its currents from its predecessor.
   std::string divergence_error{};
+  std::optional<pb::ModelDescription> model_description{};  // Of a plug-in.
 };
 
 }  // namespace parareal

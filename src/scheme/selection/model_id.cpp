@@ -1,7 +1,5 @@
 #include "scheme/selection/model_id.h"
 
-#include <array>
-
 #include "common/digest.h"
 #include "scheme/selection/scheme_parameters.h"
 
@@ -63,14 +61,6 @@ std::string_view extract_bundle_runtime(std::string_view model_id) {
 
 bool is_uploaded_runtime(std::string_view runtime) {
   return runtime.starts_with(fmt::format("{}uploaded/", kRuntimePrefix));
-}
-
-bool is_model_mismatch(std::string_view error_message) {
-  // A Python constructor that has found none of its data files leaves data_files_digest unread.
-  return std::ranges::any_of(
-      std::array{"submit the job again", "restore the files", "FileNotFoundError",
-                 "No such file or directory", "unknown key model.data_files_digest"},
-      [&](const char* text) { return error_message.find(text) != std::string_view::npos; });
 }
 
 bool has_model_name(const std::string& model_id, const std::string& name) {

@@ -48,16 +48,17 @@ inline bool lacks_bundle(const pb::Problem& problem) {
   return !has_proved_model(problem) && !problem.model().has_bundle();
 }
 
+// Whether the problem was submitted with its bundle.
+inline bool has_own_bundle(const pb::Problem& problem) {
+  return problem.model().has_bundle() && !problem.model().bundle().is_attached();
+}
+
 // Whether an instance must be replaced after a failed call. ocean-heat caches the values that
 // substitute for an invalid record of a split input, and so fails all later solves too.
 inline bool keeps_solve_errors(const pb::Problem& problem) {
   return has_proved_model(problem) &&
          std::ranges::any_of(problem.model().inputs(), is_later_part, &pb::ModelInput::name);
 }
-
-// Whether a worker's `error_message` says that a file is missing, or differs from the job's. A
-// worker that exits reports only text, so each such error ends with "submit the job again".
-bool is_model_mismatch(std::string_view error_message);
 
 bool has_model_name(const std::string& model_id, const std::string& name);
 

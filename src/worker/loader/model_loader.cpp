@@ -8,6 +8,7 @@
 #include <set>
 
 #include "bundle/bundle_cache.h"
+#include "bundle/model_directory.h"
 #include "common/limits.h"
 #include "host/hosted_model.h"
 #include "ocean_heat/ocean_heat.h"
@@ -44,14 +45,6 @@ LoadedModel* find_loaded_model(const PararealModel& model) {
     if (loaded_model.table.get() == &model) return &loaded_model;
   }
   return nullptr;
-}
-
-// The name becomes a file name, so it has no slash or dot.
-bool is_valid_model_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxModelNameLength &&
-         std::ranges::all_of(name, [](unsigned char character) {
-           return std::isalnum(character) != 0 || character == '-' || character == '_';
-         });
 }
 
 Result<ModelFiles> collect_files(const std::string& name, const std::filesystem::path& path) {
@@ -225,25 +218,6 @@ Result<void> compare_source_files(const PararealModel& model,
                       get_model_id(model), model.name);
   }
   return plugin->files->compare_source_files(expected);
-}
-
-std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {
-  std::set<std::string> names = {ocean_heat::get_model().name};
-  std::error_code ignored_error;  // A missing directory holds no models.
-  for (const auto& entry : std::filesystem::directory_iterator(model_directory, ignored_error)) {
-    const std::string file_name = entry.path().filename();
-    const std::string name = file_name.substr(0, file_name.find('.'));
-    const bool is_model = file_name == name + kLibrarySuffix || file_name == name + kPythonSuffix;
-    if (is_model && is_valid_model_name(name)) names.insert(name);
-  }
-  return {names.begin(), names.end()};
-}
-
-std::filesystem::path get_default_model_directory() {
-  if (const char* directory = std::getenv("PARAREAL_MODEL_DIRECTORY")) return directory;
-  std::error_code ignored_error;
-  const auto executable = std::filesystem::read_symlink("/proc/self/exe", ignored_error);
-  return executable.parent_path().parent_path() / "lib/parareal/models";
 }
 
 }  // namespace parareal

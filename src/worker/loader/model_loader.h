@@ -43,11 +43,4 @@ ModelIdentity get_model_identity(const PararealModel& model);
 pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model);
 Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
 
-// The sorted names that load_model can resolve. Loads nothing.
-std::vector<std::string> list_model_names(const std::filesystem::path& model_directory);
-
-// PARAREAL_MODEL_DIRECTORY if it is set, otherwise ../lib/parareal/models relative to the
-// executable.
-std::filesystem::path get_default_model_directory();
-
 }  // namespace parareal

@@ -1,0 +1,123 @@
+#include "cli/jobs/blob_upload.h"
+
+#include <set>
+
+#include "bundle/packing/bundle_builder.h"
+#include "cli/jobs/upload_renewer.h"
+#include "common/input_parts.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+// Uploading less than this is cheaper than asking every node for it.
+constexpr int64_t kMinSearchSizeBytes = int64_t{1} << 20;
+
+using ByteSink = std::function<Result<void>(std::span<const std::byte>)>;
+
+struct LocalBlob {
+  int64_t size_bytes;
+  std::function<Result<void>(const ByteSink&)> send_bytes;
+};
+
+// By hexadecimal digest. The results refer to `jobs`.
+std::map<std::string, LocalBlob> list_local_blobs(std::span<const LoadedJob> jobs) {
+  std::map<std::string, LocalBlob> blobs;
+  for (const LoadedJob& job : jobs) {
+    for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+      const auto send_input = [&job, &input](const ByteSink& send) -> Result<void> {
+        const auto values = job.load_input(input);
+        RETURN_IF_ERROR(values);
+        return send(std::as_bytes(std::span(**values)));
+      };
+      blobs.insert({format_hex(input.blob().digest()), {input.blob().size_bytes(), send_input}});
+    }
+    if (!job.packed_bundle) continue;
+    for (const SizedDigest& blob : job.packed_bundle->get_bundle().blobs) {
+      const auto send_blob = [&job, &blob](const ByteSink& send) -> Result<void> {
+        const Result<std::string> bytes = job.packed_bundle->read_blob(blob.digest);
+        RETURN_IF_ERROR(bytes);
+        return send(std::as_bytes(std::span(*bytes)));
+      };
+      blobs.insert({format_hex(blob.digest), {blob.size_bytes, send_blob}});
+    }
+  }
+  return blobs;
+}
+
+Result<void> upload_missing_blobs(const ClusterClient& client, const std::string& node_url,
+                                  const std::map<std::string, LocalBlob>& blobs) {
+  if (blobs.empty()) return {};
+  std::vector<std::string> digests;
+  for (const auto& [digest, blob] : blobs) digests.push_back(digest);
+  const std::jthread renewal = start_upload_renewal(client, node_url, digests);
+  Result<std::set<std::string>> missing_digests = renew_uploads(client, node_url, digests);
+  RETURN_IF_ERROR(missing_digests);
+  int64_t missing_size_bytes = 0;
+  for (const auto& [digest, blob] : blobs) {
+    if (missing_digests->contains(digest)) missing_size_bytes += blob.size_bytes;
+  }
+  if (missing_size_bytes >= kMinSearchSizeBytes) {
+    missing_digests = renew_uploads(client, node_url, digests, /*searches_cluster=*/true);
+    RETURN_IF_ERROR(missing_digests);
+  }
+  for (const auto& [digest, blob] : blobs) {
+    if (!missing_digests->contains(digest)) continue;
+    const auto put_bytes = [&, target = "/v1/blobs/" + digest](auto bytes) -> Result<void> {
+      RETURN_IF_ERROR(client.send_to_node(node_url, {.method = "PUT",
+                                                     .target = target,
+                                                     .body = bytes,
+                                                     .content_type = "application/octet-stream"}));
+      return {};
+    };
+    RETURN_IF_ERROR(blob.send_bytes(put_bytes));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<json> post_to_node(const ClusterClient& client, const std::string& node_url,
+                          const std::string& target, const json& body,
+                          std::span<const LoadedJob> jobs) {
+  const std::map<std::string, LocalBlob> blobs = list_local_blobs(jobs);
+  std::set<std::string> messages;
+  while (true) {
+    RETURN_IF_ERROR(upload_missing_blobs(client, node_url, blobs));
+    Result<json> response = client.call_node(node_url, "POST", target, body);
+    // The node may have lost a blob since.
+    if (response || !response.error().message.ends_with(kMissingInputDescription) ||
+        !messages.insert(response.error().message).second) {
+      return response;
+    }
+  }
+}
+
+std::vector<std::string> choose_validating_urls(const ClusterClient& client,
+                                                std::span<const LoadedJob> jobs,
+                                                size_t node_index) {
+  for (const LoadedJob& job : jobs) {
+    std::vector<std::string> urls = job.validating_urls;
+    if (urls.empty()) continue;
+    std::swap(urls.front(), urls[node_index % urls.size()]);
+    return urls;
+  }
+  return {client.get_node_urls()[node_index % client.get_node_urls().size()]};
+}
+
+Result<json> post_with_blobs(ClusterClient& client, const std::string& target, const json& body,
+                             std::span<const LoadedJob> jobs, size_t node_index) {
+  json document;
+  const auto try_node = [&](const std::string& node_url) -> Result<void> {
+    Result<json> response = post_to_node(client, node_url, target, body, jobs);
+    RETURN_IF_ERROR(response);
+    document = *std::move(response);
+    return {};
+  };
+  RETURN_IF_ERROR(
+      client.retry_on_nodes(try_node, choose_validating_urls(client, jobs, node_index)));
+  return document;
+}
+
+}  // namespace parareal::cli

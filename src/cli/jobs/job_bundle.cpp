@@ -1,0 +1,154 @@
+#include "cli/jobs/job_bundle.h"
+
+#include <climits>
+#include <mutex>
+
+#include "bundle/bundle_cache.h"
+#include "bundle/model_directory.h"
+#include "bundle/packing/bundle_builder.h"
+#include "cli/client/connection.h"
+#include "job/bundle_json.h"
+#include "scheme/selection/model_id.h"
+
+namespace parareal::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+// Asks once per process, so that all jobs of a command get one answer.
+Result<json> get_cached_document(Connection& connection, const std::string& target) {
+  static std::map<std::string, json> documents;
+  if (documents.contains(target)) return documents.at(target);
+  const Result<ClusterClient*> client = connection.get_client();
+  RETURN_IF_ERROR(client);
+  Result<json> document = (*client)->call("GET", target);
+  if (document) documents.emplace(target, *document);
+  return document;
+}
+
+// Returns whether some node runs uploaded code, and sets job.validating_urls.
+Result<bool> find_validating_nodes(LoadedJob& job) {
+  if (job.validating_cluster == nullptr) return true;
+  const Result<json> cluster = get_cached_document(*job.validating_cluster, "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  bool has_refusing_node = false;
+  std::vector<std::string> urls;
+  for (const json& node : cluster->at("nodes")) {
+    if (node.at("mode") == "removed") continue;
+    if (node.value("allow_job_code", false)) {
+      urls.push_back(node.at("api_url"));
+    } else {
+      has_refusing_node = true;
+    }
+  }
+  if (has_refusing_node) job.validating_urls = urls;
+  return !urls.empty();
+}
+
+Result<void> use_source(const fs::path& source, const std::string& model_name, json& document,
+                        LoadedJob& job) {
+  const Result<std::shared_ptr<const PackedBundle>> packed = pack_model(source, model_name);
+  RETURN_IF_ERROR(packed);
+  job.packed_bundle = *packed;
+  const Bundle& bundle = job.packed_bundle->get_bundle();
+  document["model"]["name"] = bundle.settings.model_name;
+  document[kModelBundleKey] = format_model_bundle(bundle.digest, bundle.manifest_digest);
+  return {};
+}
+
+Result<void> find_named_model(const std::string& name, json& document, LoadedJob& job,
+                              std::vector<std::string>& warnings) {
+  const Result<fs::path> source = find_model_source(get_default_model_directory(), name);
+  if (!source && (source.error().code != ErrorCode::kNotFound || job.validating_cluster == nullptr))
+    return source.error();
+  if (source) {
+    RETURN_IF_ERROR(use_source(*source, name, document, job));
+    const Result<bool> allows_job_code = find_validating_nodes(job);
+    RETURN_IF_ERROR(allows_job_code);
+    if (*allows_job_code) return {};
+  }
+  const Result<json> registered =
+      get_cached_document(*job.validating_cluster, "/v1/models/" + escape_url_component(name));
+  if (!registered && source) {
+    return make_error(registered.error().code,
+                      "no node runs {}, which needs allow_job_code=true, and {}", source->string(),
+                      registered.error().message);
+  }
+  RETURN_IF_ERROR(registered);
+  if (source && document[kModelBundleKey].at("sha256") != registered->at("sha256")) {
+    warnings.push_back(
+        fmt::format("no node has allow_job_code=true, so the job runs the registered "
+                    "model {}, whose files or libraries differ from those of {}",
+                    name, source->string()));
+  }
+  document[kModelBundleKey] = {{"sha256", registered->at("sha256")}};
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const PackedBundle>> pack_model(const fs::path& source,
+                                                       const std::string& model_name) {
+  static std::mutex mutex;
+  static std::map<std::pair<fs::path, std::string>, std::shared_ptr<const PackedBundle>> bundles;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<const PackedBundle>& bundle = bundles[{fs::absolute(source), model_name}];
+  if (bundle) return bundle;
+  const Result<fs::path> cache_directory = get_user_cache_directory();
+  RETURN_IF_ERROR(cache_directory);
+  Result<PackedBundle> packed = create_bundle(
+      {.source = source, .model_name = model_name, .cache_directory = *cache_directory});
+  RETURN_IF_ERROR(packed);
+  return bundle = std::make_shared<const PackedBundle>(*std::move(packed));
+}
+
+Result<void> read_model_source(json& document, const fs::path& job_directory, LoadedJob& job) {
+  // Any other value is a parameter of the model.
+  if (!document["model"].value("source", json()).is_string()) return {};
+  JsonReader reader(document, "the job");
+  if (document.contains(kModelBundleKey))
+    reader.refuse_value(kModelBundleKey, "no such key, since the job has model.source");
+  JsonReader table = reader.get_object("model");
+  const std::string source = table.get_text("source", PATH_MAX);
+  if (source.empty()) table.refuse_value("source", "the path of a model's file or directory");
+  const std::string name = table.get_text("name", NAME_MAX, "");
+  RETURN_IF_ERROR(reader.get_result());
+  document["model"].erase("source");
+  return use_source(job_directory / source, name, document, job);
+}
+
+Result<void> choose_model_bundle(json& document, const std::optional<LoadedJob>& earlier_job,
+                                 LoadedJob& job, std::vector<std::string>& warnings) {
+  const json name = document["model"].value("name", json(kBuiltInModelName));
+  // parse_job and inherit_model refuse an invalid name.
+  if (!name.is_string() || name == kBuiltInModelName ||
+      (earlier_job && name != earlier_job->get_problem().model().name())) {
+    return {};
+  }
+  const pb::ModelBundle earlier_bundle =
+      earlier_job ? earlier_job->get_problem().model().bundle() : pb::ModelBundle();
+  const bool has_earlier_bundle = !earlier_bundle.digest().empty();
+  // A restart file names its bundle, whose blobs the cluster may no longer have.
+  if (!document.contains(kModelBundleKey) &&
+      !(earlier_job && has_earlier_bundle && earlier_job->part_source)) {
+    const Result<void> found = find_named_model(name, document, job, warnings);
+    if (!has_earlier_bundle) RETURN_IF_ERROR(found);
+  }
+  if (has_earlier_bundle) document.emplace(kModelBundleKey, format_model_bundle(earlier_bundle));
+  if (const json::json_pointer digest = json::json_pointer() / kModelBundleKey / "sha256";
+      earlier_job && has_earlier_bundle && document.contains(digest) &&
+      document[digest] != format_hex(earlier_bundle.digest())) {
+    warnings.push_back(
+        fmt::format("the model's files or libraries differ from those of {}, which "
+                    "this job continues",
+                    earlier_job->source));
+  }
+  const Result<bool> allows_job_code = find_validating_nodes(job);
+  RETURN_IF_ERROR(allows_job_code);
+  // A node then needs only the digest, to compare it with its registered model's.
+  if (!*allows_job_code) job.packed_bundle.reset();
+  return {};
+}
+
+}  // namespace parareal::cli

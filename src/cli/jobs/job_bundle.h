@@ -1,0 +1,23 @@
+// Chooses the bundle of a job file's model (docs/jobs.md).
+#pragma once
+
+#include "cli/jobs/loaded_job.h"
+
+namespace parareal::cli {
+
+// Bundles each source once per process, so that all jobs of a command get one version of its
+// files. `model_name` may be empty. Thread-safe.
+Result<std::shared_ptr<const PackedBundle>> pack_model(const std::filesystem::path& source,
+                                                       const std::string& model_name);
+
+// Replaces the key model.source of `document`, if it has one, by model.name and model_bundle.
+Result<void> read_model_source(nlohmann::json& document, const std::filesystem::path& job_directory,
+                               LoadedJob& job);
+
+// Completes read_model_source. Without a source, a plug-in has the first of these: the bundle of
+// `earlier_job`; this host's model of its name; the registered one.
+Result<void> choose_model_bundle(nlohmann::json& document,
+                                 const std::optional<LoadedJob>& earlier_job, LoadedJob& job,
+                                 std::vector<std::string>& warnings);
+
+}  // namespace parareal::cli

@@ -1,0 +1,16 @@
+// Loads a job's model on this host.
+#pragma once
+
+#include "cli/jobs/loaded_job.h"
+#include "cli/support/command_line.h"
+
+namespace parareal::cli {
+
+// Adds --model, which gives the model of the runs that an earlier release stored.
+void add_model_option(Command& command);
+
+// Unpacks the job's bundle, if it has one, into the user's cache. A plug-in run without one uses
+// --model, or else this host's model of its name. Thread-safe.
+Result<const PararealModel*> load_job_model(const LoadedJob& job);
+
+}  // namespace parareal::cli
