@@ -12,6 +12,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples slurm DESTINATION share/pararea
         USE_SOURCE_PERMISSIONS PATTERN "build*" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/parareal)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/parareal RENAME copyright)
+install(FILES debian/lintian-overrides DESTINATION share/lintian/overrides RENAME parareal)
 # Debian policy requires a compressed changelog.
 set(changelog_path ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz)
 add_custom_command(OUTPUT ${changelog_path}

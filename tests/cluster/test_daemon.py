@@ -24,6 +24,7 @@ from support.harness import (
     start_daemon,
     wait_until,
 )
+from support.isolation import UNISOLATED_ENVIRONMENT
 
 TEST_MODELS = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "test_models"}
 # Its states are larger than one chunk of a transfer.
@@ -108,7 +109,7 @@ def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster
 
 
 def test_killed_node_leaves_no_suspended_descendant(start_cluster, make_job, tmp_path):
-    cluster = start_cluster(2, environment=TEST_MODELS)
+    cluster = start_cluster(2, environment=TEST_MODELS | UNISOLATED_ENVIRONMENT)
     pid_path = tmp_path / "pid"
     cluster.submit(make_faulty_job(make_job, "fork", model={"pid_file": str(pid_path)}))
     # Validation's probe, which has ended, wrote the file too.

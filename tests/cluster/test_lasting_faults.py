@@ -13,6 +13,7 @@ from support.harness import (
     parametrize_splitting,
     wait_until,
 )
+from support.isolation import UNISOLATED_ENVIRONMENT
 
 MEMORY_LIMIT_BYTES = 200_000_000
 
@@ -42,6 +43,7 @@ def test_job_is_refused_only_if_it_fits_no_node(start_cluster, make_job):
 
 def test_hung_tile_is_solved_again_before_the_run_stalls(start_cluster, make_job, tmp_path):
     environment = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "tiled_test_model"}
+    environment |= UNISOLATED_ENVIRONMENT
     cluster = start_cluster(4, "--heartbeat-interval-ms", 250, environment=environment)
     # The first tile that reaches the step removes this file, and hangs.
     (tmp_path / "once").touch()

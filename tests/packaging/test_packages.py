@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from support.harness import BUILD_DIRECTORY, TIMEOUT_S
+from support.isolation import NAMESPACE_ERROR, UNISOLATED_ENVIRONMENT
 
 
 def run_command(*arguments, **options):
@@ -38,7 +39,11 @@ def unpack_debian_package(package_directory, directory):
 @pytest.mark.parametrize("unpack", [unpack_tarball, unpack_debian_package])
 def test_package_runs_example_jobs(package_directory, tmp_path, unpack):
     prefix = unpack(package_directory, tmp_path)
-    environment = {"PATH": f"{prefix}/bin", "PYTHONPATH": f"{prefix}/lib/python3/dist-packages"}
+    environment = {
+        "PATH": f"{prefix}/bin:/usr/bin",
+        "PYTHONPATH": f"{prefix}/lib/python3/dist-packages",
+    }
+    environment |= UNISOLATED_ENVIRONMENT if NAMESPACE_ERROR else {}
     jobs = [prefix / f"share/parareal/examples/{name}.toml" for name in ("small_basin", "cooling")]
     arguments = ["run", *jobs, "--nodes", "2", "--output", "results"]
     run_command("parareal", *arguments, cwd=tmp_path, env=environment)

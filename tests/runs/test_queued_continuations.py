@@ -5,6 +5,7 @@ import sys
 import parareal
 import pytest
 from support.harness import BINARY_DIRECTORY, SLOW_JOB, read_state, wait_until
+from support.isolation import UNISOLATED_ENVIRONMENT
 from support.model_builders import PYTHON_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
@@ -147,6 +148,7 @@ def test_operation_that_needs_the_final_state_is_refused(cluster, make_job, tmp_
 def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_path):
     (tmp_path / "counter.model.py").write_text(COUNTER_MODEL)
     environment = {"PARAREAL_MODEL_DIRECTORY": tmp_path, "PARAREAL_PYTHON": sys.executable}
+    environment |= UNISOLATED_ENVIRONMENT
     cluster = start_cluster(3, environment=environment | {"NODE_FAULT": ""})
     client = parareal.Client(cluster.make_client(0).config_path)
     job = {"steps": 1, "slices": 1, "model": {"name": "counter"}}
