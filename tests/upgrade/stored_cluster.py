@@ -16,6 +16,7 @@ from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster, format_toml
 from support.model_builders import compile_library
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
+RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range
 # from which `cluster up` allocates.
 NODE_PORTS = [{"port": 7410 + 2 * index, "api_port": 7411 + 2 * index} for index in range(3)]
@@ -75,6 +76,13 @@ def start_stored_cluster(directory, *options):
             yield cluster
         finally:
             cluster.stop_nodes()
+
+
+def attach_models(cluster, release):
+    """Resumes the runs that wait for their models, unless their scheme makes them fail."""
+    for status in cluster.read_json("list")["runs"]:
+        if release in RELEASES_WITH_CURRENT_SCHEME and status.get("awaits_model"):
+            cluster.run("model", "attach", status["run_id"])
 
 
 def write_manifest(directory):

@@ -35,8 +35,10 @@ def test_unfinished_run_waits_for_a_model_that_reproduces_its_last_slice(source,
         status = cluster.read_json("status", run_id)
         assert status["awaits_model"]
         assert f"parareal model attach {run_id} PATH" in cluster.run("status", run_id).stdout
-        process = cluster.run("model", "attach", run_id, edited_source, exit_code=2)
-        assert f"does not reproduce slice_index={status['accepted_count'] - 1}" in process.stderr
+        # Each node then has an idle worker of the wrong model.
+        for client in map(cluster.make_client, range(3)):
+            stderr = client.run("model", "attach", run_id, edited_source, exit_code=2).stderr
+            assert f"does not reproduce slice_index={status['accepted_count'] - 1}" in stderr
         assert cluster.read_json("status", run_id)["accepted_count"] == status["accepted_count"]
 
         for _ in range(2):

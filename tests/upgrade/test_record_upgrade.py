@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from stored_cluster import RELEASE_DIRECTORY, attach_models, extract_archive, start_stored_cluster
 from support.harness import wait_until
 
 
@@ -12,6 +12,7 @@ def test_stored_records_grow_and_outlive_a_majority_of_their_first_holders(path,
     extract_archive(path.with_suffix(".tar.xz"), tmp_path)
     run_ids = {run["status"]["run_id"] for run in json.loads(path.read_text())["runs"]}
     with start_stored_cluster(tmp_path, "--nodes", 8) as cluster:
+        attach_models(cluster, path.stem)
 
         def list_ended_runs(min_holder_count):
             return {

@@ -9,6 +9,8 @@ import netCDF4
 import pytest
 from stored_cluster import (
     RELEASE_DIRECTORY,
+    RELEASES_WITH_CURRENT_SCHEME,
+    attach_models,
     compute_means_digest,
     extract_archive,
     start_stored_cluster,
@@ -17,7 +19,6 @@ from support.harness import Cluster, compute_digests, format_toml, wait_until, w
 from support.input_advice import apply_choices, parse_advice
 
 FINAL_STATES = ("complete", "failed", "cancelled")
-RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
 
 
 @dataclass
@@ -62,9 +63,7 @@ def upgrade(request, tmp_path_factory):
     with start_stored_cluster(directory) as cluster:
         upgrade = Upgrade(cluster, directory / "jobs", **json.loads(request.param.read_text()))
         is_resumable = request.param.stem in RELEASES_WITH_CURRENT_SCHEME
-        for status in cluster.read_json("list")["runs"]:
-            if is_resumable and status.get("awaits_model"):
-                cluster.run("model", "attach", status["run_id"])
+        attach_models(cluster, request.param.stem)
         wait_until(
             lambda: all(r["state"] in FINAL_STATES for r in cluster.read_json("list")["runs"])
         )

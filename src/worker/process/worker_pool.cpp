@@ -12,6 +12,11 @@ namespace {
 // Validation allows 120 s, and a worker may also have to wait for a core.
 constexpr double kDefaultCreateTimeoutS = 600;
 
+// The problem's digest omits an attached bundle, of which a node may have tried several.
+Digest compute_reuse_key(const pb::Problem& problem) {
+  return compute_digest(compute_problem_digest(problem) + problem.model().bundle().digest());
+}
+
 }  // namespace
 
 Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
@@ -42,9 +47,9 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
   const bool is_member = first_request != nullptr && first_request->has_start_member();
-  const Digest digest = compute_problem_digest(problem);
+  const Digest digest = compute_reuse_key(problem);
   for (Entry& entry : entries_) {
-    if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
+    if (entry.idle_since_time && entry.reuse_key == digest && entry.is_member == is_member &&
         entry.worker->is_running()) {
       entry.idle_since_time.reset();
       send_first_request(*entry.worker);
@@ -77,9 +82,9 @@ void WorkerPool::release_worker(const std::shared_ptr<WorkerProcess>& worker) {
 }
 
 void WorkerPool::end_idle_workers(const pb::Problem& problem) {
-  const Digest digest = compute_problem_digest(problem);
+  const Digest digest = compute_reuse_key(problem);
   for (const Entry& entry : entries_) {
-    if (entry.idle_since_time && entry.problem_digest == digest) entry.worker->terminate();
+    if (entry.idle_since_time && entry.reuse_key == digest) entry.worker->terminate();
   }
 }
 

@@ -70,7 +70,7 @@ class WorkerPool {
  private:
   using Clock = std::chrono::steady_clock;
   struct Entry {
-    Digest problem_digest;
+    Digest reuse_key;
     std::shared_ptr<WorkerProcess> worker;
     bool is_member;  // Members have another nice value than other workers.
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
