@@ -714,6 +714,9 @@ components:
           { type: integer, description: The inputs on live nodes of fewer than two failure domains. Absent if 0. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
+        recomputing_slice_count:
+          type: integer
+          description: The last saved slices that are lost, and whose recomputation the run awaits. Absent if 0.
         node_reference_count:
           { type: integer, description: The copies and records that the node in `node` holds. }
         warnings: { $ref: "#/components/schemas/Strings" }

@@ -109,6 +109,8 @@ json format_run(const pb::RunStatus& run) {
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
   if (run.awaits_model()) document["awaits_model"] = true;
+  if (run.recomputing_slice_count() > 0)
+    document["recomputing_slice_count"] = run.recomputing_slice_count();
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();
   return document;

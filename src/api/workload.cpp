@@ -84,6 +84,7 @@ void Workload::record_run(const pb::RunStatus& run) {
   active_run.input.run_id = run.run_id();
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
+  active_run.input.recomputing_slice_count = run.recomputing_slice_count();
 }
 
 std::string Workload::get_run_name(const std::string& run_id) const {

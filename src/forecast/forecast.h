@@ -20,6 +20,7 @@ struct ForecastInput {
   double work_ratio = 0;
   // At the slots' mean speed. It counts until the run has timed a solve.
   std::optional<SolverSample> sample{};
+  int recomputing_slice_count = 0;  // As in pb::RunStatus.
 };
 
 struct RunForecast {

@@ -131,6 +131,8 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
       estimate_transfer_time_s(problem.state_size_bytes(), costs.transfer_bytes_per_s);
   task_cost_s_ = fine_solve_s + transfer_s;
   if (chain_work_ > 0) chain_transfer_s_ = transfer_s * unsaved_count / chain_work_;
+  // The chain's gang recomputes lost slices.
+  chain_work_ += input.recomputing_slice_count * input.work_ratio;
   const pb::GangUsage& usage = demand.gang_usage();
   // The first task includes the start of the workers.
   if (usage.task_count() > 1 && usage.slot_us_per_work() > 0) {

@@ -31,6 +31,11 @@ export function describeProgress(run, findRun) {
     return [`Cancelled after ${formatQuantity(run.accepted_count, "slice")}.`];
   }
   if (run.stall_cause) return [`Stalled: ${run.stall_cause}.`];
+  if (run.recomputing_slice_count) {
+    const quantity = formatQuantity(run.recomputing_slice_count, "lost slice");
+    const firstIndex = run.accepted_count - run.recomputing_slice_count;
+    return [`Recomputing ${quantity}, from slice ${firstIndex}.`];
+  }
   if (run.state === "queued") {
     const predecessorId = run.predecessor_run_id;
     const label = findRun(predecessorId)?.name || predecessorId;

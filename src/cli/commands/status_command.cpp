@@ -94,6 +94,10 @@ std::string format_status(const json& status) {
   }
   if (status.contains("stall_cause"))
     text += "\nstalled: " + status["stall_cause"].get<std::string>();
+  if (const int count = status.value("recomputing_slice_count", 0); count > 0) {
+    text += fmt::format("\nrecomputing {} lost slices, from slice {}", count,
+                        status.at("accepted_count").get<int>() - count);
+  }
   if (const int count = status.at("degraded_slice_count"); count > 0) {
     text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
   }

@@ -1,6 +1,7 @@
 #include "protocol/blobs/blob_table.h"
 
 #include <algorithm>
+#include <climits>
 #include <ranges>
 
 #include "common/check.h"
@@ -23,10 +24,15 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
       blobs_[pin.digest()].pinning_run_ids.insert(pin.run_id());
       pins_by_run_id_[pin.run_id()].insert(pin.digest());
       unpinned_digests_.erase(pin.digest());
+      if (pin.expiry_saved_count() > 0)
+        expiry_saved_counts_[{pin.run_id(), pin.digest()}] = pin.expiry_saved_count();
     } else {
       // The run's holders check every copy of a node that has restarted.
       context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
     }
+  }
+  for (const std::string& run_id : list_pinning_run_ids()) {
+    if (context.catalog.has_ended(run_id)) release_expired_pins(run_id, INT_MAX);
   }
   unconfirmed_pins_ = pins_by_run_id_;
   recovered_digests_ = unpinned_digests_;
@@ -35,11 +41,22 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
   for (const Digest& digest : recovered_digests_) make_durable(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
     submission_pins_.erase(summary.run_id());
+    if (context_.catalog.has_ended(summary.run_id()))
+      release_expired_pins(summary.run_id(), INT_MAX);
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
 }
 
 bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const {
+  return has_pin(run_id, digest) && get_expiry_saved_count(run_id, digest) == 0;
+}
+
+int BlobTable::get_expiry_saved_count(const std::string& run_id, const Digest& digest) const {
+  const auto entry = expiry_saved_counts_.find({run_id, digest});
+  return entry == expiry_saved_counts_.end() ? 0 : entry->second;
+}
+
+bool BlobTable::has_pin(const std::string& run_id, const Digest& digest) const {
   const auto blob = blobs_.find(digest);
   return blob != blobs_.end() && blob->second.pinning_run_ids.contains(run_id);
 }
@@ -98,20 +115,48 @@ bool BlobTable::is_verified_since_drain(const Digest& digest, const pb::Member& 
 
 void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t submission_id) {
   if (context_.catalog.is_deleted(run_id)) return;
-  CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
   record_pin_requester(run_id, digest, submission_id);
-  erase_unconfirmed_pin(run_id, digest);
-  if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
-  pins_by_run_id_[run_id].insert(digest);
-  unpinned_digests_.erase(digest);
+  const bool was_pinned = is_pinned(run_id, digest);
+  set_pin(run_id, digest, /*expiry_saved_count=*/0);
+  if (was_pinned) return;
   blobs_.at(digest).expiry_time = kDistantPast;
-  if (pin_listener_) pin_listener_(run_id);
   consume_upload(run_id, digest);  // A plan uploads the inputs to several nodes.
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
+}
+
+void BlobTable::pin_until_expiry(const std::string& run_id, const Digest& digest,
+                                 int expiry_saved_count) {
+  CHECK(expiry_saved_count > 0, "run_id={} has expiry_saved_count={}", run_id, expiry_saved_count);
+  if (context_.catalog.has_ended(run_id) || is_pinned(run_id, digest)) return;
+  set_pin(run_id, digest, std::max(expiry_saved_count, get_expiry_saved_count(run_id, digest)));
+}
+
+void BlobTable::set_pin(const std::string& run_id, const Digest& digest, int expiry_saved_count) {
+  CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
+  erase_unconfirmed_pin(run_id, digest);
+  if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second &&
+      expiry_saved_count == get_expiry_saved_count(run_id, digest)) {
+    return;
+  }
+  pins_by_run_id_[run_id].insert(digest);
+  unpinned_digests_.erase(digest);
+  expiry_saved_counts_.erase({run_id, digest});
+  if (expiry_saved_count > 0) expiry_saved_counts_[{run_id, digest}] = expiry_saved_count;
+  if (pin_listener_) pin_listener_(run_id);
   pb::StoredPin pin;
   pin.set_run_id(run_id);
   pin.set_digest(digest);
+  pin.set_expiry_saved_count(expiry_saved_count);
   context_.metadata.put(get_pin_key(run_id, digest), pin);
+}
+
+void BlobTable::release_expired_pins(const std::string& run_id, int saved_count) {
+  std::vector<Digest> digests;
+  for (auto entry = expiry_saved_counts_.lower_bound({run_id, {}});
+       entry != expiry_saved_counts_.end() && entry->first.first == run_id; ++entry) {
+    if (entry->second <= saved_count) digests.push_back(entry->first.second);
+  }
+  for (const Digest& digest : digests) unpin(run_id, digest);
 }
 
 void BlobTable::record_pin_requester(const std::string& run_id, const Digest& digest,
@@ -167,7 +212,7 @@ std::set<Digest> BlobTable::list_pinned_digests(const std::string& run_id) const
 
 bool BlobTable::confirm_pin(const std::string& run_id, const Digest& digest) {
   erase_unconfirmed_pin(run_id, digest);
-  return is_pinned(run_id, digest) && !context_.membership.get_self().is_fenced();
+  return has_pin(run_id, digest) && !context_.membership.get_self().is_fenced();
 }
 
 void BlobTable::revoke_confirmations() {
@@ -258,7 +303,13 @@ void BlobTable::handle_unreadable(const Digest& digest) {
 void BlobTable::resume_pins(const Digest& digest) {
   const auto pins = suspended_pins_.extract(digest);
   if (!pins) return;
-  for (const std::string& run_id : pins.mapped()) pin(run_id, digest);
+  for (const std::string& run_id : pins.mapped()) {
+    if (const int saved_count = get_expiry_saved_count(run_id, digest); saved_count > 0) {
+      pin_until_expiry(run_id, digest, saved_count);
+    } else {
+      pin(run_id, digest);
+    }
+  }
   if (!pins.mapped().empty()) return;
   recovered_digests_.insert(digest);
   recovery_progress_time_ = context_.runtime.get_time();
@@ -307,6 +358,7 @@ void BlobTable::remove_expired_blobs() {
 void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
   context_.metadata.erase(get_pin_key(run_id, digest));
   pins_by_run_id_[run_id].erase(digest);
+  expiry_saved_counts_.erase({run_id, digest});
   erase_unconfirmed_pin(run_id, digest);
   if (const auto pins = suspended_pins_.find(digest);
       pins != suspended_pins_.end() && pins->second.erase(run_id) > 0 && pins->second.empty()) {

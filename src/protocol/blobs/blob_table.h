@@ -20,7 +20,10 @@ class BlobTable {
   BlobTable(NodeContext& context, const StoredState& stored_state);
 
   bool contains(const Digest& digest) const { return blobs_.contains(digest); }
+  // False for a pin that expires.
   bool is_pinned(const std::string& run_id, const Digest& digest) const;
+  // 0 unless the blob has a pin that expires.
+  int get_expiry_saved_count(const std::string& run_id, const Digest& digest) const;
   // Such a blob counts as absent and unpinned, but its file and its stored pins are kept.
   bool is_unreadable(const Digest& digest) const { return suspended_pins_.contains(digest); }
   // Whether a run that the catalog lacks pins a blob.
@@ -42,6 +45,11 @@ class BlobTable {
   // Keeps a present blob until the run is deleted or the pin is released. Durable with the metadata
   // written so far.
   void pin(const std::string& run_id, const Digest& digest, uint64_t submission_id = 0);
+  // As `pin`, for a blob of a checkpoint. Unless `pin` is called too, it lasts until the run has
+  // ended or has `expiry_saved_count` saved slices, which is positive.
+  void pin_until_expiry(const std::string& run_id, const Digest& digest, int expiry_saved_count);
+  // A majority of the run's record holders has `saved_count` slices.
+  void release_expired_pins(const std::string& run_id, int saved_count);
   // Revokes each `pin` with this nonzero ID. A blob is unpinned once all its calls are revoked,
   // unless the pin predates this process or the catalog has the run. It stays for kUploadLifetime.
   void release_submission_pins(const std::string& run_id, uint64_t submission_id);
@@ -57,7 +65,7 @@ class BlobTable {
   void set_pin_listener(std::function<void(const std::string& run_id)> listener) {
     pin_listener_ = std::move(listener);
   }
-  // Returns whether the blob is pinned and this node is not fenced. Call it in the event that
+  // Returns whether the blob has any pin and this node is not fenced. Call it in the event that
   // reports the copy to another node.
   bool confirm_pin(const std::string& run_id, const Digest& digest);
   // Renews the boot ID, which makes every pin unconfirmed.
@@ -97,6 +105,8 @@ class BlobTable {
     std::vector<std::pair<const DeferredCall*, Callback>> callbacks;
   };
 
+  bool has_pin(const std::string& run_id, const Digest& digest) const;
+  void set_pin(const std::string& run_id, const Digest& digest, int expiry_saved_count);
   void record_pin_requester(const std::string& run_id, const Digest& digest,
                             uint64_t submission_id);
   void retain_recovered_blobs();
@@ -113,6 +123,8 @@ class BlobTable {
   std::map<Digest, Upload> uploads_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
   std::map<std::string, std::set<Digest>> unconfirmed_pins_;  // By run ID.
+  // By run ID and digest, for each pin that expires, including the suspended ones.
+  std::map<std::pair<std::string, Digest>, int> expiry_saved_counts_;
   // By run ID and digest, for each pin that only submissions have requested: all their IDs.
   std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;
   // The pinning run IDs of each unreadable blob, until it is durable again.

@@ -18,7 +18,7 @@ namespace parareal {
 namespace {
 
 std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const Digest& digest) {
-  for (const BlobRole role : kBlobRoles) {
+  for (const BlobRole role : {BlobRole::kOutput, BlobRole::kStartState, BlobRole::kDiagnostics}) {
     for (const pb::SavedSlice& slice : run.slices()) {
       if (digest.empty() || get_blob(slice.certificate(), role).digest() != digest) continue;
       return make_copy_request(slice, role);

@@ -11,6 +11,11 @@ namespace {
 
 constexpr int kMaxConcurrentVerificationCount = 32;
 
+// A copy that expires is no witness for one that must last longer.
+std::pair<Digest, int> get_copy_key(const pb::CopyRequest& request) {
+  return {request.digest(), request.expiry_saved_count()};
+}
+
 }  // namespace
 
 RunCopyCheck::RunCopyCheck(NodeContext& context, const BlobTable& blobs, CopyRequestQueue& requests,
@@ -40,7 +45,7 @@ void RunCopyCheck::read_record() {
   if (!summary) return handle_record(RecordSnapshot());
   if (summary->is_deleted() || (count_surviving_holders(context_.membership, *summary) == 0 &&
                                 context_.settled_roster.covers_all_retirements())) {
-    witnesses_by_digest_.clear();
+    witnesses_by_copy_key_.clear();
     return end_attempt(DepartureObstacle::kNone);
   }
   read_record_snapshot(context_, *summary, /*requires_catch_up=*/!departure_.are_lost(),
@@ -56,9 +61,9 @@ void RunCopyCheck::handle_record(const std::optional<RecordSnapshot>& record) {
       has_leaving_holder(context_.membership, record->value.summary(), departure_.names);
   select_blobs(list_required_blobs(record->value, record->slices));
   // Only the selected blobs' witnesses decide whether the result stays valid.
-  std::map<Digest, Witnesses> earlier_witnesses = std::exchange(witnesses_by_digest_, {});
+  auto earlier_witnesses = std::exchange(witnesses_by_copy_key_, {});
   for (const RequiredBlob& blob : queued_blobs_) {
-    witnesses_by_digest_.insert(earlier_witnesses.extract(blob.request.digest()));
+    witnesses_by_copy_key_.insert(earlier_witnesses.extract(get_copy_key(blob.request)));
   }
   start_verifications();
 }
@@ -72,7 +77,8 @@ void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
   const auto is_leaving = [&](const std::string& name) { return departure_.names.contains(name); };
   for (RequiredBlob& blob : blobs) {
     const Digest& digest = blob.request.digest();
-    unlisted_digests.erase(digest);
+    if (blob.request.expiry_saved_count() == 0 || !blobs_.is_pinned(run_id_, digest))
+      unlisted_digests.erase(digest);
     if (!departure_.are_lost() && blob.has_listed_copies &&
         std::ranges::any_of(blob.request.source_names(), is_leaving)) {
       ++reference_count_;
@@ -84,6 +90,7 @@ void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
     RequiredBlob& blob = queued_blobs_.emplace_back();
     blob.description = "the blob sha256=" + format_hex(digest);
     blob.request.set_digest(digest);
+    blob.request.set_expiry_saved_count(blobs_.get_expiry_saved_count(run_id_, digest));
   }
   // The queue is taken from its end.
   std::ranges::reverse(queued_blobs_);
@@ -105,7 +112,7 @@ void RunCopyCheck::start_verifications() {
 
 void RunCopyCheck::advance_verification(const std::shared_ptr<Verification>& verification) {
   const RequiredBlob& blob = verification->blob;
-  Witnesses& witnesses = witnesses_by_digest_[blob.request.digest()];
+  Witnesses& witnesses = witnesses_by_copy_key_[get_copy_key(blob.request)];
   std::erase_if(witnesses, [&](const auto& witness) { return !is_valid_witness(witness); });
   std::set<std::string> domains;
   for (const auto& [name, boot_id] : witnesses) {
@@ -201,11 +208,11 @@ void RunCopyCheck::end_attempt(DepartureObstacle obstacle) {
   obstacle_ = obstacle;
   if (obstacle == DepartureObstacle::kNone) {
     witnesses_.clear();
-    for (const auto& [digest, witnesses] : witnesses_by_digest_) {
+    for (const auto& [key, witnesses] : witnesses_by_copy_key_) {
       witnesses_.insert(witnesses.begin(), witnesses.end());
     }
     // An ended run gets no new blobs, and there may be very many.
-    if (context_.catalog.has_ended(run_id_)) witnesses_by_digest_.clear();
+    if (context_.catalog.has_ended(run_id_)) witnesses_by_copy_key_.clear();
     queued_blobs_.shrink_to_fit();
   }
   std::exchange(handler_, nullptr)();

@@ -68,7 +68,7 @@ class RunCopyCheck {
   const std::string run_id_;
   DepartureObstacle obstacle_ = DepartureObstacle::kUnchecked;
   std::string missing_blob_description_;
-  std::map<Digest, Witnesses> witnesses_by_digest_;
+  std::map<std::pair<Digest, int>, Witnesses> witnesses_by_copy_key_;
   Witnesses witnesses_;  // Of all blobs, once an attempt has passed.
 
   // Of the current attempt.

@@ -89,9 +89,10 @@ std::optional<TaskSequence> TaskExecution::choose_gang_sequence(
   const Run& run = *request_.run;
   const pb::Task& task = request_.task;
   const int index = task.slice_index();
+  const bool is_replay = run.is_slice_saved(index);
   if (get_max_split_count(*run.get_job(), task.kind(), task.solver_index()) == 1) {
     // The chain's gang is kept for the tasks that can use all its slots.
-    if (!requested || requested->segment_begin_index ||
+    if (is_replay || !requested || requested->segment_begin_index ||
         get_max_split_count(*run.get_job(), pb::TASK_KIND_FINE, 0) > 1 ||
         !should_keep_state_resident(executor_.context, run, task)) {
       return std::nullopt;
@@ -99,6 +100,12 @@ std::optional<TaskSequence> TaskExecution::choose_gang_sequence(
     return TaskSequence{std::nullopt, requested->end_index - kUnsplitTailCount};
   }
   if (!requested && task.kind() != pb::TASK_KIND_FINE) return std::nullopt;
+  if (is_replay) {
+    // The segment's gang may have ended. The next slice may have its copies, so the chain's gang
+    // does not work ahead, and has nothing to do before the input is here.
+    if (!executor_.blobs.contains(task.inputs(0).digest())) return std::nullopt;
+    return TaskSequence{std::nullopt, index + 1};
+  }
   const TaskSequence sequence = requested.value_or(TaskSequence{index, index + 1});
   if (!sequence.segment_begin_index ||
       executor_.ledger.find(GangKey(run.get_id(), get_gang_role(sequence)))) {
@@ -120,7 +127,7 @@ GangAnswer TaskExecution::request_from_gang(const std::optional<TaskSequence>& r
   Run& run = *request_.run;
   const int slice_index = request_.task.slice_index();
   const std::optional<TaskSequence> sequence = choose_gang_sequence(requested);
-  if (!sequence || sequence->end_index <= slice_index || run.is_slice_retired(slice_index) ||
+  if (!sequence || sequence->end_index <= slice_index ||
       !context.runtime.get_environment().get_gang_environment() ||
       !can_solve(context.membership, context.runtime.get_name(), run.get_problem()) ||
       executor_.ledger.is_obsolete(GangKey(run.get_id(), get_gang_role(*sequence)))) {

@@ -89,7 +89,8 @@ void GangLeader::handle_request(const pb::Envelope& message) {
 
   const int end_index = std::clamp(request.sweep_end_index(), slice_index + 1, get_end_index());
   progress_.head_index = std::max(progress_.head_index, slice_index);
-  if (task.kind() == pb::TASK_KIND_FINE) {
+  const bool is_replay = run_->is_slice_saved(slice_index);
+  if (task.kind() == pb::TASK_KIND_FINE && !is_replay) {
     progress_.fine_end_index = end_index;
     // A sequence of fine solves discards whatever a coarse sweep had started beyond it.
     if (end_index > progress_.head_index) progress_.head_index = slice_index;
@@ -97,7 +98,7 @@ void GangLeader::handle_request(const pb::Envelope& message) {
   if (is_declined(task)) return;
   latest_task_ = task;
   if (!queue_.contains(task)) next_slice_index_ = slice_index;
-  if (queue_.add_request(task, end_index, now)) abandon_attempt();
+  if (queue_.add_request(task, end_index, now, is_replay)) abandon_attempt();
 }
 
 bool GangLeader::handle_member_report(const pb::Envelope& message) {

@@ -42,14 +42,14 @@ bool SweepQueue::contains(const pb::Task& task) const {
                              [&](const Sweep& sweep) { return contains_task(sweep, task); });
 }
 
-bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
+bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now, bool is_replay) {
   const int slice_index = task.slice_index();
   auto sweep =
       std::ranges::find_if(sweeps_, [&](const Sweep& other) { return contains_task(other, task); });
   bool has_abandoned = false;
   if (sweep == sweeps_.end()) {
     has_abandoned = remove_sweeps([&](const Sweep& other) {
-      return other.task.kind() == task.kind() && other.requested_end_index == slice_index;
+      return !is_replay && other.task.kind() == task.kind() && other.requested_end_index == slice_index;
     });
     sweep = sweeps_.emplace(sweeps_.end());
     sweep->task = task;

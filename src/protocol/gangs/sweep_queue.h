@@ -56,8 +56,9 @@ class SweepQueue {
   }
 
   // Starts or extends a sweep. Returns whether the submitted tasks were abandoned, because the
-  // request contradicts the prediction of a sweep among them.
-  bool add_request(const pb::Task& task, int end_index, Instant now);
+  // request contradicts the prediction of a sweep among them. The task of a saved slice, which
+  // `is_replay`, contradicts none.
+  bool add_request(const pb::Task& task, int end_index, Instant now, bool is_replay = false);
   // The next task for the gang, requested ones first. It has no input if it continues the previous.
   // A divisible task runs in parts of at least `min_part_step_count` steps.
   std::optional<pb::Task> submit_next_task(const Limits& limits,

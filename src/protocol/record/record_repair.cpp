@@ -1,6 +1,7 @@
 #include "protocol/record/record_repair.h"
 
 #include <algorithm>
+#include <array>
 
 namespace parareal {
 namespace {
@@ -36,7 +37,8 @@ void RecordRepair::advance(const std::function<bool()>& reserve_recomputation) {
   }
   check_slices();
   const bool needs_recomputation = std::ranges::any_of(checks_, [](const SliceCheck& check) {
-    return std::ranges::max(check.kinds_by_role) > RepairKind::kCopy;
+    return std::ranges::any_of(check.needed_repairs,
+                               [](const auto& entry) { return entry.second > RepairKind::kCopy; });
   });
   may_recompute_ = needs_recomputation && (may_recompute_ || reserve_recomputation());
   has_deferred_recomputations_ = needs_recomputation && !may_recompute_;
@@ -51,6 +53,8 @@ bool RecordRepair::has_active_copies() const {
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   const auto [slice_index, role] = key;
   const pb::SavedSlice& stored_slice = state_.get_slices()[slice_index];
+  // The blob's checkpoint may have expired.
+  if (std::ranges::count(list_blob_roles(stored_slice), role) == 0) return true;
   // Another holder's change restarts the repair.
   if (!are_equal_copies(get_copies(stored_slice, role), repair.initial_copies)) return true;
   SliceReplicator& replicator = *repair.replicator;
@@ -103,10 +107,13 @@ void RecordRepair::check_slices() {
   checks_.resize(slices.size());
   for (size_t index = 0; index < slices.size(); ++index) {
     const pb::SavedSlice& slice = slices[index];
-    if (std::exchange(checks_[index].revision, slice.revision()) == slice.revision()) continue;
-    for (const BlobRole role : list_blob_roles(slice.certificate())) {
-      checks_[index].kinds_by_role[static_cast<size_t>(role)] =
-          classify_repair(context_.membership, slice, role);
+    SliceCheck& check = checks_[index];
+    const int blob_count = slice.checkpoint().blobs_size();
+    if (check.revision == slice.revision() && check.checkpoint_blob_count == blob_count) continue;
+    check = {slice.revision(), blob_count};
+    for (const BlobRole role : list_blob_roles(slice)) {
+      const RepairKind kind = classify_repair(context_.membership, slice, role);
+      if (kind != RepairKind::kNone) check.needed_repairs.emplace_back(role, kind);
     }
   }
   std::erase_if(postponed_repairs_, [&](const auto& entry) {
@@ -115,7 +122,10 @@ void RecordRepair::check_slices() {
 }
 
 RepairKind RecordRepair::get_needed_kind(const BlobKey& key) const {
-  return checks_[key.first].kinds_by_role[static_cast<size_t>(key.second)];
+  for (const auto& [role, kind] : checks_[key.first].needed_repairs) {
+    if (role == key.second) return kind;
+  }
+  return RepairKind::kNone;
 }
 
 void RecordRepair::start_repairs() {
@@ -130,9 +140,8 @@ void RecordRepair::start_repairs() {
   };
   for (const auto& [key, repair] : repairs_) reserve_capacity(repair.kind);
   for (size_t index = 0; index < checks_.size(); ++index) {
-    for (const BlobRole role : kBlobRoles) {
+    for (const auto& [role, kind] : checks_[index].needed_repairs) {
       const BlobKey key(index, role);
-      const RepairKind kind = get_needed_kind(key);
       if (free_counts_by_kind[static_cast<size_t>(kind)] == 0 || repairs_.contains(key) ||
           postponed_repairs_.contains(key))
         continue;

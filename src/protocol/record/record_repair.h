@@ -1,10 +1,10 @@
 // Restores the lost copies of one run's saved slices, a few blobs of each RepairKind at a time.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "protocol/record/record_state.h"
 #include "protocol/slices/slice_replicator.h"
@@ -36,7 +36,8 @@ class RecordRepair {
   };
   struct SliceCheck {
     uint32_t revision = 0;
-    std::array<RepairKind, kBlobRoles.size()> kinds_by_role{};
+    int checkpoint_blob_count = 0;
+    std::vector<std::pair<BlobRole, RepairKind>> needed_repairs{};
   };
 
   // Returns whether the repair has ended or is postponed.

@@ -103,6 +103,7 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
   if (!report.awaited_input_name().empty()) {
     return inputs_.set_awaited_input_name(report.awaited_input_name());
   }
+  if (report.awaits_replay()) return recomputations_.add_report(message.slice_index());
   // This holder has not learned of the start yet, so the sender must call another one.
   if (state_.get_job().awaits_predecessor()) return context_.messenger.reply(Caller(message), {});
   bool may_end_run = true;

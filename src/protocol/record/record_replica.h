@@ -9,6 +9,7 @@
 
 #include "protocol/record/input_replicator.h"
 #include "protocol/record/maintenance_queue.h"
+#include "protocol/record/recomputation_reports.h"
 #include "protocol/record/record_repair.h"
 #include "protocol/record/record_sync.h"
 #include "protocol/record/tick_schedule.h"
@@ -30,6 +31,7 @@ class RecordReplica {
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
+  const RecomputationReports& get_recomputations() const { return recomputations_; }
 
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();
@@ -98,6 +100,7 @@ class RecordReplica {
   RecordSync sync_;
   RecordRepair repair_;
   InputReplicator inputs_;
+  RecomputationReports recomputations_{context_.runtime};
   // Since when the catalog has been seen to lack this replica's register.
   std::optional<Instant> unpublished_since_;
   // Such copies have outlasted an earlier admission, and continue without one.

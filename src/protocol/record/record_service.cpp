@@ -18,6 +18,18 @@ bool has_first_holders(const pb::RunSummary& summary) {
   return summary.version() <= (summary.state() == pb::RUN_STATE_RUNNING ? 1 : 2);
 }
 
+void add_saved_slices(const RecordState& state, const pb::Envelope& query,
+                      pb::RunInformation& information) {
+  if (are_different_definitions(query.progress().definition_hash(), state.get_definition_hash()))
+    return;
+  const std::vector<pb::SavedSlice>& slices = state.get_slices();
+  const int64_t slice_index = query.slice_index();
+  for (const int64_t index : {slice_index - 1, slice_index}) {
+    if (index >= 0 && index < std::ssize(slices) && slices[index].revision() > 0)
+      *information.add_saved_slices() = slices[index];
+  }
+}
+
 }  // namespace
 
 RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs,
@@ -236,6 +248,10 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
   *information.mutable_holders() = state.get_summary().holders();
   const pb::RunQuery& run_query = query.run_query();
   if (run_query.include_register()) *information.mutable_decided() = state.get_register();
+  if (run_query.include_saved_slices()) {
+    add_saved_slices(state, query, information);
+    information.set_is_record_caught_up(replica->is_caught_up());
+  }
   if (run_query.include_definition() ||
       (run_query.has_submitted_at_ms() &&
        run_query.submitted_at_ms() != state.get_register().definition().submitted_at_ms())) {
@@ -313,6 +329,10 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     if (response.has_run()) {
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
       response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
+      if (response.run().state() == pb::RUN_STATE_RUNNING) {
+        response.mutable_run()->set_recomputing_slice_count(
+            replica->get_recomputations().count_awaited_slices(*saved_count));
+      }
     }
     if (request.get_run().include_activity() && response.has_run() &&
         response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "protocol/runs/run_directory.h"
+#include "protocol/slices/checkpoint.h"
 
 namespace parareal {
 namespace {
@@ -74,6 +75,7 @@ void RecordState::adopt_register(const pb::Register& decided) {
   *stored_.mutable_decided() = decided;
   stored_.clear_acceptor();
   update_definition();
+  release_expired_checkpoints();
   store(kRecordKeyPrefix + get_run_id(), stored_);
 }
 
@@ -89,7 +91,27 @@ void RecordState::merge_acceptor(const pb::AcceptorState& acceptor) {
 }
 
 void RecordState::merge_slice(const pb::SavedSlice& slice) {
+  const int old_saved_count = saved_count_;
   if (!set_slice(slice)) return;
+  pb::SavedSlice& merged = slices_[slice.certificate().slice_index()];
+  if (has_expired(merged.checkpoint())) release_checkpoint(get_job().problem(), merged);
+  store_slice(merged);
+  if (saved_count_ != old_saved_count) release_expired_checkpoints();
+}
+
+bool RecordState::has_expired(const pb::Checkpoint& checkpoint) const {
+  return checkpoint.expiry_saved_count() <= saved_count_ ||
+         get_summary().state() != pb::RUN_STATE_RUNNING;
+}
+
+void RecordState::release_expired_checkpoints() {
+  for (pb::SavedSlice& slice : slices_) {
+    if (has_expired(slice.checkpoint()) && release_checkpoint(get_job().problem(), slice))
+      store_slice(slice);
+  }
+}
+
+void RecordState::store_slice(const pb::SavedSlice& slice) {
   store(get_slice_key_prefix() + std::to_string(slice.certificate().slice_index()), slice);
 }
 

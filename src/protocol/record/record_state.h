@@ -31,7 +31,8 @@ int get_quorum_size(const NodeContext& context, const pb::RunSummary& summary);
 bool may_have_lost_outcome(const Membership& membership, const pb::RunSummary& summary);
 int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary);
 
-// Every change is written to the metadata. All changes are monotonic merges.
+// Every change is written to the metadata. All changes are monotonic merges. Each holder
+// releases expired checkpoints by itself, which changes no revision.
 class RecordState {
  public:
   // Starts an empty replica.
@@ -69,6 +70,9 @@ class RecordState {
   std::string get_slice_key_prefix() const;
   void update_definition();
   void erase_slices();
+  bool has_expired(const pb::Checkpoint& checkpoint) const;
+  void release_expired_checkpoints();
+  void store_slice(const pb::SavedSlice& slice);
   bool set_slice(const pb::SavedSlice& slice);
   void store(const std::string& key, const google::protobuf::MessageLite& value);
 

@@ -39,7 +39,7 @@ void order_copies(const Membership& membership, Copies& copies) {
 
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
   const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
-  return std::ranges::any_of(list_blob_roles(slice.certificate()), [&](BlobRole role) {
+  return std::ranges::any_of(list_blob_roles(slice), [&](BlobRole role) {
     return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
                          kRequiredCopyCount);
   });
@@ -158,7 +158,7 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   int64_t step_count = 0;
   for (int index = 0; index < std::ssize(state.get_slices()); ++index) {
     const pb::SavedSlice& slice = state.get_slices()[index];
-    for (const BlobRole role : kBlobRoles) {
+    for (const BlobRole role : list_blob_roles(slice)) {
       reference_count += count_references(get_copies(slice, role), node_name);
     }
     if (index >= saved_count) continue;
@@ -169,7 +169,8 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
     status.set_degraded_slice_count(status.degraded_slice_count() + is_degraded(membership, slice));
     if (request.include_slices() && index >= request.first_slice_index()) {
       pb::SavedSlice& listed = *status.add_slices() = slice;
-      for (const BlobRole role : kBlobRoles) {
+      if (listed.has_checkpoint()) listed.mutable_checkpoint()->clear_link_history();
+      for (const BlobRole role : list_blob_roles(slice)) {
         order_copies(membership, get_mutable_copies(listed, role));
       }
     }

@@ -11,9 +11,6 @@
 namespace parareal {
 namespace {
 
-// A slice's log is kept until this many slices from it on are saved. If the frontier and its
-// predecessor fail together, the slice before them can then still supply its messages.
-constexpr int kRetirementDistance = 3;
 constexpr Intervals kRunCacheTime{600};
 // The time that a bypass saves. If the late node is alive, each of its slices wastes up to a solve.
 constexpr Intervals kMaxBypassSolveTime{kFailureTimeout.count - 1.5};
@@ -240,7 +237,7 @@ bool Run::is_slice_saved(int slice_index) const {
 }
 
 bool Run::is_slice_retired(int slice_index) const {
-  return is_slice_saved(slice_index + kRetirementDistance - 1);
+  return is_slice_saved(slice_index + 1);
 }
 
 void Run::poll_progress(Intervals period) {
@@ -278,10 +275,13 @@ void Run::report(const pb::RecordReport& report, std::function<void(bool)> handl
                           guard_.wrap(handle_reply));
 }
 
-std::vector<std::string> Run::get_holder_names(size_t max_count) const {
+const google::protobuf::RepeatedPtrField<pb::NodeReference>& Run::get_holders() const {
   const pb::RunSummary* summary = context_.catalog.find(run_id_);
-  return get_live_holder_names(context_.membership, summary ? summary->holders() : holders_,
-                               max_count);
+  return summary ? summary->holders() : holders_;
+}
+
+std::vector<std::string> Run::get_holder_names(size_t max_count) const {
+  return get_live_holder_names(context_.membership, get_holders(), max_count);
 }
 
 void Run::query(const std::string& name) {

@@ -39,6 +39,7 @@ class Run {
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
   const std::string& get_owner_name(int slice_index);
   const std::string& get_placed_name(int slice_index) const;
+  int get_placed_node_count() const { return definition_->placement_size(); }
   // Whether the slice's owner stands in for the node that the run's placement names.
   bool is_substitute(int slice_index) {
     return get_owner_name(slice_index) != get_placed_name(slice_index);
@@ -70,9 +71,12 @@ class Run {
   pb::Envelope make_envelope(int slice_index) const;
   // Also true once the run has ended.
   bool is_slice_saved(int slice_index) const;
-  // Whether nothing needs the slice unless something else is lost.
+  // Whether the slice's successor is saved too, and so needs neither its messages nor its blobs.
   bool is_slice_retired(int slice_index) const;
 
+  const google::protobuf::RepeatedPtrField<pb::NodeReference>& get_holders() const;
+  // Of the live ones.
+  std::vector<std::string> get_holder_names(size_t max_count = SIZE_MAX) const;
   // Asks a holder for the progress, at most once per `period`.
   void poll_progress(Intervals period);
   // Whether the progress includes what a majority of the holders had after this node's start.
@@ -85,7 +89,6 @@ class Run {
  private:
   friend class RunDirectory;
 
-  std::vector<std::string> get_holder_names(size_t max_count = SIZE_MAX) const;
   bool prepare_bundle(DeferredCall& call);
   FetchState fetch_part(const Digest& digest, DeferredCall& call);
   // Returns whether every part that was requested at least `min_age` ago is here.

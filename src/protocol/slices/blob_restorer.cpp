@@ -35,12 +35,19 @@ class BlobRestorer::Attempt {
         {.handler = std::move(handler),
          .requested_at = now,
          .submission_id = request.submission_id(),
+         .expiry_saved_count = request.expiry_saved_count(),
          .must_persist = must_persist,
          .must_solve = request.must_solve() && request.has_start_state(),
          .may_recompute = request.may_replay(),
          .is_verification =
              must_persist && std::ranges::count(request.source_names(), runtime_.get_name()) > 0});
-    if (request.may_replay()) recomputation_requested_at_ = now;
+    if (request.may_replay()) {
+      // The requests for a checkpoint's blob stop when it expires.
+      const Intervals lifetime =
+          request.expiry_saved_count() > 0 ? kRequestLifetime : kRecomputationLifetime;
+      recomputation_deadline_ =
+          std::max(recomputation_deadline_, now + runtime_.get_duration(lifetime));
+    }
     if (!must_persist || request.is_awaited()) awaited_at_ = now;
     advance_call_.request();
   }
@@ -59,9 +66,7 @@ class BlobRestorer::Attempt {
     std::erase_if(waiters_, [&](const Waiter& waiter) {
       return runtime_.has_elapsed(waiter.requested_at, kRequestLifetime);
     });
-    if (runtime_.has_elapsed(recomputation_requested_at_, kRecomputationLifetime)) {
-      recomputation_.reset();
-    }
+    if (runtime_.get_time() >= recomputation_deadline_) recomputation_.reset();
     if (has_ended()) return;
     if (maker_.context_.catalog.is_deleted(run_id_)) return end(false);
     const FetchState state = fetch(request_.digest(), request_.source_names());
@@ -80,6 +85,7 @@ class BlobRestorer::Attempt {
     Handler handler;
     Instant requested_at;
     uint64_t submission_id;
+    int expiry_saved_count;
     bool must_persist;
     bool must_solve;
     bool may_recompute;
@@ -130,8 +136,12 @@ class BlobRestorer::Attempt {
       }
       if (has_solved_) maker_.blobs_.pin(run_id_, request_.digest());
       for (const Waiter& waiter : waiters_) {
-        if (waiter.must_persist)
+        if (!waiter.must_persist) continue;
+        if (waiter.expiry_saved_count > 0) {
+          maker_.blobs_.pin_until_expiry(run_id_, request_.digest(), waiter.expiry_saved_count);
+        } else {
           maker_.blobs_.pin(run_id_, request_.digest(), waiter.submission_id);
+        }
       }
     }
     end(true);
@@ -213,7 +223,7 @@ class BlobRestorer::Attempt {
   pb::CopyRequest request_;
   std::vector<Waiter> waiters_;
   Instant awaited_at_ = kDistantPast;
-  Instant recomputation_requested_at_ = kDistantPast;
+  Instant recomputation_deadline_ = kDistantPast;
   TaskId task_id_ = 0;
   // The output of this node's solve is pinned even without a waiter, for a later search to find.
   bool has_solved_ = false;
@@ -237,6 +247,7 @@ BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange&
 BlobRestorer::~BlobRestorer() = default;
 
 void BlobRestorer::handle_copy_request(const pb::Envelope& message) {
+  blobs_.release_expired_pins(message.run_id(), message.progress().saved_count());
   if (lacks_space(message.run_id(), message.copy_request())) {
     pb::Envelope reply;
     reply.mutable_copy_result()->set_lacks_space(true);

@@ -19,7 +19,7 @@ std::vector<RequiredBlob> list_required_blobs(const pb::Register& value,
   }
   for (const pb::SavedSlice& slice : slices) {
     if (slice.revision() == 0) continue;
-    for (const BlobRole role : list_blob_roles(slice.certificate())) {
+    for (const BlobRole role : list_blob_roles(slice)) {
       pb::CopyRequest request = make_copy_request(slice, role);
       blobs.push_back({fmt::format("an array of slice {}", slice.certificate().slice_index()),
                        std::move(request), /*has_listed_copies=*/true});

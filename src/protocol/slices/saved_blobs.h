@@ -1,8 +1,9 @@
-// The blobs that are stored for a saved slice.
+// The blobs that are stored for a saved slice. With the job's inputs, they are all that a run
+// requires.
 #pragma once
 
-#include <array>
 #include <span>
+#include <vector>
 
 #include "protocol/client.pb.h"
 
@@ -10,32 +11,25 @@ namespace parareal {
 
 using Copies = google::protobuf::RepeatedPtrField<pb::NodeReference>;
 
-enum class BlobRole { kOutput, kStartState, kDiagnostics };
+// kFirstCheckpointBlob + i stands for Checkpoint.blobs[i].
+enum class BlobRole : int { kOutput, kStartState, kDiagnostics, kFirstCheckpointBlob };
 
-inline constexpr std::array kBlobRoles{BlobRole::kOutput, BlobRole::kStartState,
-                                       BlobRole::kDiagnostics};
-
-inline std::span<const BlobRole> list_blob_roles(const pb::Certificate& certificate) {
-  return std::span(kBlobRoles).first(certificate.has_diagnostics() ? 3 : 2);
-}
+inline bool is_checkpoint_blob(BlobRole role) { return role >= BlobRole::kFirstCheckpointBlob; }
 
 // Whether one fine solve of the start state recomputes the blob.
-inline bool is_solve_output(BlobRole role) { return role != BlobRole::kStartState; }
-
-inline const pb::Blob& get_blob(const pb::Certificate& certificate, BlobRole role) {
-  if (role == BlobRole::kDiagnostics) return certificate.diagnostics();
-  return role == BlobRole::kOutput ? certificate.output() : certificate.start_state();
+inline bool is_solve_output(BlobRole role) {
+  return role == BlobRole::kOutput || role == BlobRole::kDiagnostics;
 }
 
-inline const Copies& get_copies(const pb::SavedSlice& slice, BlobRole role) {
-  if (role == BlobRole::kDiagnostics) return slice.diagnostics_copies();
-  return role == BlobRole::kOutput ? slice.output_copies() : slice.start_state_copies();
-}
+// The blobs that are kept until the run is deleted.
+std::span<const BlobRole> list_blob_roles(const pb::Certificate& certificate);
+// Those, and the checkpoint's. The latter disappear when it expires, without a new revision.
+std::vector<BlobRole> list_blob_roles(const pb::SavedSlice& slice);
 
-inline Copies& get_mutable_copies(pb::SavedSlice& slice, BlobRole role) {
-  if (role == BlobRole::kDiagnostics) return *slice.mutable_diagnostics_copies();
-  return role == BlobRole::kOutput ? *slice.mutable_output_copies()
-                                   : *slice.mutable_start_state_copies();
-}
+// Each `role` is among the list_blob_roles of the first argument.
+const pb::Blob& get_blob(const pb::Certificate& certificate, BlobRole role);
+const pb::Blob& get_blob(const pb::SavedSlice& slice, BlobRole role);
+const Copies& get_copies(const pb::SavedSlice& slice, BlobRole role);
+Copies& get_mutable_copies(pb::SavedSlice& slice, BlobRole role);
 
 }  // namespace parareal

@@ -8,10 +8,6 @@
 namespace parareal {
 namespace {
 
-// Both ends of a link keep the blobs of this many latest messages. Older ones are recomputed if
-// recovery needs them, which a throughput run's few messages per link never do.
-constexpr size_t kRetainedMessageCount = 6;
-constexpr size_t kRetainedSegmentStateCount = 2;
 // An accepted slice asks a holder how far the run is saved, in order to retire.
 constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
@@ -29,11 +25,8 @@ std::string get_slice_log_key(const std::string& run_id, int slice_index) {
   return fmt::format("{}{}/{}", kSliceKeyPrefix, run_id, slice_index);
 }
 
-bool is_demand(const pb::Envelope& message, const Run& run) {
-  if (!message.slice_pull().is_waiting() && !message.has_blob_request())
-    return message.has_resume_slice_request() || message.has_replay_demand();
-  // A successor that does not know yet that it is saved must not start a replay.
-  return is_replay(message) || !run.is_slice_saved(message.slice_index() + 1);
+bool is_demand(const pb::Envelope& message) {
+  return is_replay(message) || message.has_resume_slice_request();
 }
 
 Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::StoredSlice stored)
@@ -44,7 +37,8 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
       log_(std::move(stored)),
       stored_log_size_(log_.get_size()),
       advance_call_(context_.runtime, [this] { advance(); }),
-      predecessor_link_(context_, *run_, log_),
+      lookup_(context_, *run_, slice_index_, advance_call_),
+      predecessor_link_(context_, services.exchange, *run_, log_, lookup_, advance_call_),
       successor_link_(context_, *run_, log_),
       supervisor_(context_, *run_, slice_index_),
       owned_at_(context_.runtime.get_time()) {}
@@ -52,15 +46,11 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
 void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = context_.runtime.get_time();
   job_source_name_ = message.sender().name();
-  const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair() ||
-                         message.replay_demand().is_repair();
-  if (is_demand(message, *run_) && is_repair) {
-    repair_demanded_at_ = now;
-  } else if (is_demand(message, *run_)) {
-    (is_replay(message) ? regeneration_demanded_at_ : progress_demanded_at_) = now;
-  }
+  if (is_replay(message)) record_demand(message);
   switch (message.body_case()) {
     case pb::Envelope::kSlicePush:
+      if (message.slice_push().is_first_recipient() && log_.get_size() == 0)
+        may_be_saved_elsewhere_ = false;
       predecessor_link_.handle_push(message.slice_push());
       must_prepare_model_ = true;
       break;
@@ -72,8 +62,7 @@ void Slice::handle_message(const pb::Envelope& message) {
       backup_source_names_.push_back(message.sender().name());
       break;
     case pb::Envelope::kResumeSliceRequest:
-      // The sender may have an outdated record, and would have the run replayed up to its frontier.
-      if (!is_progress_unknown()) prompted_at_ = now;
+      handle_prompt();
       break;
     case pb::Envelope::kReplayDemand:
       break;
@@ -81,6 +70,24 @@ void Slice::handle_message(const pb::Envelope& message) {
       blob_request_times_[{message.blob_request().digest(), message.sender_address()}] = now;
   }
   advance_call_.request();
+}
+
+void Slice::record_demand(const pb::Envelope& message) {
+  const Instant now = context_.runtime.get_time();
+  const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair() ||
+                         message.replay_demand().is_repair();
+  (is_repair ? repair_demanded_at_ : regeneration_demanded_at_) = now;
+  if (!message.has_blob_request()) messages_demanded_at_ = now;
+}
+
+void Slice::handle_prompt() {
+  predecessor_link_.handle_prompt();
+  if (!is_saved() || context_.catalog.has_ended(run_->get_id())) return;
+  // Either the sender's replica is outdated, which a confirmation corrects, or the record has lost
+  // the slice.
+  run_->report({}, [](bool /*is_recorded*/) {});
+  if (context_.runtime.has_elapsed(prompted_at_, kRequestLifetime)) lookup_.expire_answer();
+  prompted_at_ = context_.runtime.get_time();
 }
 
 void Slice::handle_tick() {
@@ -99,7 +106,7 @@ void Slice::handle_tick() {
 
 bool Slice::has_expired() const {
   if (context_.catalog.is_deleted(run_->get_id())) return true;
-  if (run_->is_slice_retired(slice_index_) && !is_demanded()) return true;
+  if (is_obsolete()) return true;
   if (!run_->has_definition()) return false;
   if (slice_index_ >= run_->get_problem().slice_count()) return true;
   // After a pause of this node, owned_at_ is old even if the slice is still its own.
@@ -125,15 +132,19 @@ pb::SliceActivity Slice::get_activity() const {
 }
 
 void Slice::advance() {
-  if (!context_.is_ready || (run_->is_slice_retired(slice_index_) && !is_demanded())) return;
+  if (!context_.is_ready || is_obsolete()) return;
   const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
   if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
   if (is_progress_unknown()) return run_->confirm_progress(advance_call_);
+  if (may_be_saved_elsewhere_ && !is_saved() && !lookup_.poll_answer()) return;
+  may_be_saved_elsewhere_ = false;
+  is_missing_from_record_ = is_prompted() && lookup_.poll_answer() &&
+                            lookup_.is_conclusive(slice_index_) && !lookup_.has_slice(slice_index_);
   if (!computation_) {
     // This node's slice machine would misread a log or message of another version.
     if (!has_model(context_.membership.get_self(), get_model_id(run_->get_problem()))) return;
     if (is_saved() && should_await_placed_node()) return;
-    computation_.emplace(services_, run_, log_, advance_call_);
+    computation_.emplace(services_, run_, log_, predecessor_link_, advance_call_);
   }
   for (const std::string& name : std::exchange(backup_source_names_, {})) {
     computation_->add_source(name);
@@ -160,15 +171,17 @@ void Slice::advance() {
   const bool is_repair = is_saved() && !is_awaited();
   // An undemanded saved slice neither computes nor has its predecessors replayed.
   const bool is_needed = !is_saved() || is_demanded();
+  if (is_owner && is_needed) predecessor_link_.restore_inputs();
   computation_->begin_pass(is_owner && has_job && is_needed, is_repair);
+  if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
     successor_link_.advance(output);
     if (is_needed || log_.has_final_input())
-      predecessor_link_.advance(output.consumed_input_count, is_repair);
+      predecessor_link_.advance(is_repair);
     if (output.certificate) {
-      save(*output.certificate);
-    } else {
+      save();
+    } else if (needs_all_tasks()) {
       computation_->prefetch_blobs();
     }
   } else {
@@ -184,21 +197,37 @@ void Slice::advance() {
   if (output.failure) advance_call_.request();
 }
 
+bool Slice::is_obsolete() const {
+  return run_->is_slice_retired(slice_index_) && !is_demanded() && !is_prompted();
+}
+
+bool Slice::is_prompted() const {
+  return !context_.runtime.has_elapsed(prompted_at_, kRequestLifetime) &&
+         !context_.catalog.has_ended(run_->get_id());
+}
+
 bool Slice::is_demanded() const {
   return is_awaited() || !context_.runtime.has_elapsed(repair_demanded_at_, kRequestLifetime);
 }
 
 bool Slice::is_awaited() const {
-  const Runtime& runtime = context_.runtime;
-  return !runtime.has_elapsed(regeneration_demanded_at_, kRequestLifetime) ||
-         (!runtime.has_elapsed(progress_demanded_at_, kRequestLifetime) &&
-          !run_->is_slice_saved(slice_index_ + 1)) ||
-         (!runtime.has_elapsed(prompted_at_, kRequestLifetime) &&
-          !context_.catalog.has_ended(run_->get_id()));
+  return is_missing_from_record_ ||
+         !context_.runtime.has_elapsed(regeneration_demanded_at_, kRequestLifetime);
+}
+
+bool Slice::needs_all_tasks() const {
+  if (!is_saved() || is_missing_from_record_ ||
+      !context_.runtime.has_elapsed(messages_demanded_at_, kRequestLifetime)) {
+    return true;
+  }
+  return is_demanded() && std::ranges::any_of(blob_request_times_, [&](const auto& entry) {
+           return !computation_->knows_blob(entry.first.first);
+         });
 }
 
 bool Slice::is_saved() const {
-  return run_->is_slice_saved(slice_index_) || recorded_at_ != kDistantPast;
+  return run_->is_slice_saved(slice_index_) || recorded_at_ != kDistantPast ||
+         lookup_.has_slice(slice_index_);
 }
 
 bool Slice::is_progress_unknown() const {
@@ -214,10 +243,10 @@ bool Slice::should_await_placed_node() const {
 }
 
 bool Slice::lacks_disk_space() const {
-  const auto& certificate = computation_->get_output().certificate;
-  if (!certificate) return run_->lacks_space_for_input() || computation_->lacks_space_for_output();
-  return std::ranges::any_of(list_blob_roles(*certificate), [&](BlobRole role) {
-    return run_->lacks_space_for_blob(get_blob(*certificate, role));
+  if (!accepted_slice_)
+    return run_->lacks_space_for_input() || computation_->lacks_space_for_output();
+  return std::ranges::any_of(list_blob_roles(*accepted_slice_), [&](BlobRole role) {
+    return run_->lacks_space_for_blob(get_blob(*accepted_slice_, role));
   });
 }
 
@@ -264,30 +293,27 @@ void Slice::serve_blob_requests() {
 
 void Slice::retain_blobs() {
   BlobTable& blobs = services_.blobs;
-  const auto retain_messages = [&](const auto& messages, size_t consumed_count,
-                                   size_t retained_count = kRetainedMessageCount) {
-    const size_t count = messages.size();
-    for (size_t index = std::min(consumed_count, count - std::min(count, retained_count));
-         index < count; ++index) {
-      for (const pb::Blob& blob : messages[index].blobs()) {
+  // Both ends of a link keep all its blobs, which the sender's checkpoint will need.
+  const auto retain_messages = [&](const auto& messages) {
+    for (const pb::SliceMessage& message : messages) {
+      for (const pb::Blob& blob : message.blobs()) {
         blobs.touch(blob.digest());
-        // Without these, a power loss on the whole cluster would replay the run from its start.
+        // Without these, a power loss on the whole cluster would repeat all unsaved work.
         blobs.make_durable(blob.digest());
       }
     }
   };
-  retain_messages(log_.get_stored().segment_states(), SIZE_MAX, kRetainedSegmentStateCount);
+  retain_messages(log_.get_stored().segment_states());
+  retain_messages(log_.get_stored().inputs());
   if (!computation_) {
-    retain_messages(log_.get_stored().inputs(), 0);
     for (const pb::TaskRecord& record : log_.get_stored().results()) {
       for (const pb::Blob& blob : record.result().outputs()) blobs.touch(blob.digest());
     }
     return;
   }
   const SliceOutput& output = computation_->get_output();
-  retain_messages(log_.get_stored().inputs(), output.consumed_input_count);
-  retain_messages(output.messages, successor_link_.get_consumed_count());
-  retain_messages(output.segment_states, SIZE_MAX, kRetainedSegmentStateCount);
+  retain_messages(output.messages);
+  retain_messages(output.segment_states);
   for (const pb::Blob& blob : computation_->get_live_blobs()) blobs.touch(blob.digest());
 }
 
@@ -299,25 +325,28 @@ void Slice::hand_over() {
   }
 }
 
-void Slice::save(const pb::Certificate& certificate) {
-  // A prompt overrides the known progress, which is too high if the record has lost certificates.
-  const bool is_prompted = !context_.runtime.has_elapsed(prompted_at_, kCallTimeout);
-  if (is_saved() && !(is_prompted && context_.runtime.has_elapsed(recorded_at_, kCallTimeout)))
+void Slice::save() {
+  if (is_saved() &&
+      !(is_missing_from_record_ && context_.runtime.has_elapsed(recorded_at_, kCallTimeout))) {
     return;
-
+  }
+  if (!accepted_slice_) {
+    accepted_slice_ = make_saved_slice(run_->get_problem(), computation_->get_output(),
+                                       run_->get_placed_node_count());
+  }
   bool has_blobs = true;
-  for (const BlobRole role : list_blob_roles(certificate)) {
-    has_blobs &= computation_->require_blob(get_blob(certificate, role).digest());
+  for (const BlobRole role : list_blob_roles(*accepted_slice_)) {
+    has_blobs &= computation_->require_blob(get_blob(*accepted_slice_, role).digest());
   }
   if (!has_blobs) return;
   if (!replicator_) {
     // With an older log, a restarted node would solve the saved slice again.
     store_log();
-    pb::SavedSlice slice;
-    *slice.mutable_certificate() = certificate;
-    replicator_.emplace(context_, run_->get_id(), std::move(slice), advance_call_);
+    replicator_.emplace(context_, run_->get_id(), *accepted_slice_, advance_call_);
   }
-  // The successor needs the output anyway, and the predecessor has sent the start state.
+  replicator_->set_saved_count(run_->get_progress().saved_count());
+  // The successor needs the output and the checkpoint anyway, and the predecessor has sent the start
+  // state.
   const std::string& own_name = context_.runtime.get_name();
   if (!replicator_->advance(
           {.output_names = {own_name, run_->get_owner_name(slice_index_ + 1)},

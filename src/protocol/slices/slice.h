@@ -1,4 +1,7 @@
 // One slice on one node. Any number of nodes may run a slice, since all produce the same bytes.
+//
+// A slice that is known to be saved computes only on a demand: for a blob without a reachable copy,
+// for messages without a checkpoint, or for a certificate that the record has lost.
 #pragma once
 
 #include <map>
@@ -18,8 +21,8 @@ inline constexpr const char* kSliceKeyPrefix = "slice/";
 // The metadata key of a slice's log.
 std::string get_slice_log_key(const std::string& run_id, int slice_index);
 
-// Whether `message` needs its slice to run even if the slice is retired.
-bool is_demand(const pb::Envelope& message, const Run& run);
+// Whether `message` may need its slice to run even if the slice is saved.
+bool is_demand(const pb::Envelope& message);
 
 class Slice {
  public:
@@ -39,7 +42,13 @@ class Slice {
   }
 
  private:
+  void record_demand(const pb::Envelope& message);
+  void handle_prompt();
   void advance();
+  // Whether the slice must run to its end, instead of only supplying blobs that its log names.
+  bool needs_all_tasks() const;
+  bool is_obsolete() const;
+  bool is_prompted() const;
   bool is_demanded() const;
   // Whether a client or the run's progress waits for this slice.
   bool is_awaited() const;
@@ -58,7 +67,7 @@ class Slice {
   void store_log();
   // Sends the results to the slice's owner, which is another node.
   void hand_over();
-  void save(const pb::Certificate& certificate);
+  void save();
   std::optional<pb::Failure> find_failure() const;
   void send_report(const pb::RecordReport& report);
 
@@ -69,10 +78,13 @@ class Slice {
   SliceLog log_;
   int stored_log_size_;
   DeferredCall advance_call_;
-  // Absent until the run's definition is here.
-  std::optional<SliceComputation> computation_;
+  RecordLookup lookup_;
   PredecessorLink predecessor_link_;
   SuccessorLink successor_link_;
+  // Absent until the run's definition is here.
+  std::optional<SliceComputation> computation_;
+  // Once it has accepted, without copies.
+  std::optional<pb::SavedSlice> accepted_slice_;
   std::optional<SliceReplicator> replicator_;
   SliceSupervisor supervisor_;
   int supervised_log_size_ = 0;
@@ -85,12 +97,16 @@ class Slice {
   bool has_been_owner_ = false;
   // When the slice last belonged here or had a task here.
   Instant owned_at_;
-  // The latest demands: for the run's progress, for something lost that is awaited, and for a
-  // repair.
-  Instant progress_demanded_at_ = kDistantPast;
+  // Until the record has been read, or the predecessor has ruled it out.
+  bool may_be_saved_elsewhere_ = true;
+  // The latest demands: for something lost that is awaited, for a repair, and for either of them
+  // that needs all messages.
   Instant regeneration_demanded_at_ = kDistantPast;
   Instant repair_demanded_at_ = kDistantPast;
+  Instant messages_demanded_at_ = kDistantPast;
+  // The latest prompt that arrived although the slice counts as saved.
   Instant prompted_at_ = kDistantPast;
+  bool is_missing_from_record_ = false;  // Confirmed after such a prompt.
   LinkPeer next_owner_;
   int handed_over_result_count_ = 0;
   bool is_reporting_ = false;

@@ -13,10 +13,11 @@ constexpr int kMaxLocalFailureCount = 6;
 }  // namespace
 
 SliceComputation::SliceComputation(const SliceServices& services, std::shared_ptr<Run> run,
-                                   SliceLog& log, DeferredCall& advance_call)
+                                   SliceLog& log, PredecessorLink& predecessor_link, DeferredCall& advance_call)
     : services_(services),
       run_(std::move(run)),
       log_(log),
+      predecessor_link_(predecessor_link),
       advance_call_(advance_call),
       slice_index_(log.get_stored().slice_index()),
       machine_(create_slice_machine(run_->get_problem(), slice_index_)) {}
@@ -39,8 +40,12 @@ void SliceComputation::begin_pass(bool may_start, bool is_repair) {
     for (const pb::Blob& blob : state.blobs()) producers_.try_emplace(blob.digest());
     machine_->add_segment_state(state);
   }
+  requested_tasks_.clear();
   machine_->advance(*this);
-  for (const pb::Task& task : std::exchange(requested_tasks_, {})) require_task(task);
+}
+
+void SliceComputation::require_pending_tasks() {
+  for (const pb::Task& task : requested_tasks_) require_task(task);
 }
 
 bool SliceComputation::require_blob(const Digest& digest) {
@@ -60,9 +65,8 @@ bool SliceComputation::require_blob(const Digest& digest) {
   if (!may_start_) return false;
   is_fetching_ = true;
   if (!task) {
-    return services_.exchange.fetch_from_slice(
-        digest, run_->get_id(), slice_index_ - 1, run_->get_owner_name(slice_index_ - 1),
-        run_->is_slice_saved(slice_index_), is_repair_, advance_call_);
+    predecessor_link_.fetch_blob(digest, is_repair_);
+    return false;
   }
   if (services_.exchange.fetch(digest, source_names_, advance_call_) == FetchState::kExhausted) {
     regenerated_digests_.insert(digest);

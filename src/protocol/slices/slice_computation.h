@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "protocol/execution/task_executor.h"
-#include "protocol/slices/slice_log.h"
+#include "protocol/slices/slice_links.h"
 #include "scheme/machines/slice_machine.h"
 
 namespace parareal {
@@ -21,17 +21,21 @@ struct SliceServices {
   TaskExecutor& executor;
 };
 
-// One pass is `begin_pass`, any number of `require_blob`, then `end_pass`. Whatever a pass does
-// not require is abandoned.
+// One pass is `begin_pass`, any number of calls that require something, then `end_pass`. Whatever a
+// pass does not require is abandoned.
 class SliceComputation : private TaskSource {
  public:
   // `run` has its definition. `advance_call` is requested when another pass should follow.
   SliceComputation(const SliceServices& services, std::shared_ptr<Run> run, SliceLog& log,
-                   DeferredCall& advance_call);
+                   PredecessorLink& predecessor_link, DeferredCall& advance_call);
 
   // Without `may_start`, tasks in progress continue but nothing new is fetched or computed.
   // With `is_repair`, the tasks use only slots that nothing else needs, until a hedge wins.
   void begin_pass(bool may_start, bool is_repair);
+  // Requires the tasks for which the machine waits.
+  void require_pending_tasks();
+  // Whether the inputs or the results so far name the blob, so that require_blob can get it.
+  bool knows_blob(const Digest& digest) const { return producers_.contains(digest); }
   // Returns whether the blob is here.
   bool require_blob(const Digest& digest);
   // Requires the blobs that the slice will need later.
@@ -68,6 +72,7 @@ class SliceComputation : private TaskSource {
   SliceServices services_;
   std::shared_ptr<Run> run_;
   SliceLog& log_;
+  PredecessorLink& predecessor_link_;
   DeferredCall& advance_call_;
   const int slice_index_;
   std::unique_ptr<SliceMachine> machine_;

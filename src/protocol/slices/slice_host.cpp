@@ -44,7 +44,7 @@ void SliceHost::handle_slice_message(const pb::Envelope& message) {
     // An acknowledgement for a dropped slice needs nothing, and neither does a retired slice. The
     // sender learns of the retirement from the run's holders.
     const bool is_needed = !message.has_slice_pull() && !run->is_slice_retired(key.second);
-    if (!is_needed && !is_demand(message, *run)) return;
+    if (!is_needed && !is_demand(message)) return;
     pb::StoredSlice stored;
     stored.set_run_id(key.first);
     stored.set_slice_index(key.second);

@@ -35,7 +35,48 @@ void PredecessorLink::handle_push(const pb::SlicePush& push) {
   pulled_at_ = kDistantPast;
 }
 
-void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
+bool PredecessorLink::poll_saved_predecessor() {
+  if (!lookup_.has_slice(predecessor_index_)) {
+    if (!run_.is_slice_saved(predecessor_index_) && !was_prompted_) return false;
+    // The latest answer may predate the save.
+    if (!std::exchange(has_renewed_answer_, true)) lookup_.expire_answer();
+  }
+  return lookup_.poll_answer() && lookup_.is_conclusive(predecessor_index_);
+}
+
+void PredecessorLink::restore_inputs() {
+  if (log_.has_final_input() || !poll_saved_predecessor()) return;
+  std::optional<pb::LinkHistory> history = lookup_.find_predecessor_history();
+  if (!history) return;
+  pb::SlicePush push;
+  push.mutable_messages()->Swap(history->mutable_messages());
+  push.mutable_segment_states()->Swap(history->mutable_segment_states());
+  handle_push(push);
+}
+
+void PredecessorLink::fetch_blob(const Digest& digest, bool is_repair) {
+  const bool is_saved = poll_saved_predecessor();
+  if (is_saved && exchange_.fetch(digest, lookup_.list_copy_names(digest), advance_call_) !=
+                      FetchState::kExhausted) {
+    return;
+  }
+  exchange_.fetch_from_slice(digest, run_.get_id(), predecessor_index_,
+                             run_.get_owner_name(predecessor_index_), /*is_replay=*/is_saved,
+                             is_repair, advance_call_);
+  if (is_saved && !is_repair) report_awaited_replay();
+}
+
+void PredecessorLink::report_awaited_replay() {
+  if (context_.catalog.has_ended(run_.get_id()) ||
+      !context_.runtime.restart_if_elapsed(reported_at_, kRetryPeriod)) {
+    return;
+  }
+  pb::Envelope message = run_.make_envelope(predecessor_index_ + 1);
+  message.mutable_record_report()->set_awaits_replay(true);
+  for (const std::string& name : run_.get_holder_names()) context_.messenger.send(name, message);
+}
+
+void PredecessorLink::advance(bool is_repair) {
   const int slice_index = log_.get_stored().slice_index();
   if (slice_index == 0) return;
   const bool had_peer = !peer_.get_name().empty();
@@ -52,18 +93,17 @@ void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
   pb::Envelope message = run_.make_envelope(slice_index - 1);
   pb::SlicePull& pull = *message.mutable_slice_pull();
   pull.set_received_count(log_.get_stored().inputs_size());
-  pull.set_consumed_count(consumed_count);
   pull.set_segment_state_count(log_.get_stored().segment_states_size());
   pull.set_is_waiting(is_waiting);
   pull.set_is_repair(is_repair);
-  pull.set_is_replay(run_.is_slice_saved(slice_index));
+  pull.set_is_replay(is_waiting && poll_saved_predecessor());
+  if (pull.is_replay() && !is_repair) report_awaited_replay();
   context_.messenger.send(peer_.get_name(), std::move(message));
 }
 
 void SuccessorLink::handle_pull(const pb::SlicePull& pull) {
   // The count goes down if the successor was lost. A stale pull only causes a repeat.
   acknowledged_count_ = pull.received_count();
-  consumed_count_ = pull.consumed_count();
   acknowledged_state_count_ = pull.segment_state_count();
 }
 
@@ -80,7 +120,8 @@ void SuccessorLink::advance(const SliceOutput& output) {
   // A new peer gets every message, even acknowledged ones, so that it detects any difference.
   const bool is_new_peer = peer_.follow_owner(context_, run_, successor_index);
   if (is_new_peer) {
-    sent_count_ = acknowledged_count_ = consumed_count_ = sent_result_count_ = 0;
+    ++peer_count_;
+    sent_count_ = acknowledged_count_ = sent_result_count_ = 0;
     sent_state_count_ = acknowledged_state_count_ = 0;
   }
   if (context_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
@@ -100,6 +141,7 @@ void SuccessorLink::advance(const SliceOutput& output) {
   pb::Envelope message = run_.make_envelope(successor_index);
   pb::SlicePush& push = *message.mutable_slice_push();
   push.set_first_index(sent_count_);
+  push.set_is_first_recipient(peer_count_ == 1 && !run_.is_slice_saved(successor_index - 1));
   CHECK(sent_count_ <= messages.size(), "run_id={} has sent_count={} of {} messages", run_.get_id(),
         sent_count_, messages.size());
   push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());

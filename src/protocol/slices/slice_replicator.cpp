@@ -63,12 +63,6 @@ std::vector<std::string> list_doubtful_names(const Membership& membership, const
   return names;
 }
 
-pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role) {
-  pb::CopyRequest request;
-  request.set_digest(get_blob(slice.certificate(), role).digest());
-  return request;
-}
-
 }  // namespace
 
 RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& slice,
@@ -95,15 +89,22 @@ bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& co
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role) {
   return rank_eligible_nodes(
-      membership, fmt::format("{}/{}/{}", run_id, slice_index, is_solve_output(role)), {});
+      membership, fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState), {});
+}
+
+pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role) {
+  pb::CopyRequest request;
+  request.set_digest(get_blob(slice, role).digest());
+  if (is_checkpoint_blob(role))
+    request.set_expiry_saved_count(slice.checkpoint().expiry_saved_count());
+  return request;
 }
 
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
   const pb::Certificate& certificate = slice.certificate();
-  pb::CopyRequest request;
+  pb::CopyRequest request = make_verification_request(slice, role);
   request.set_slice_index(certificate.slice_index());
-  request.set_digest(get_blob(certificate, role).digest());
-  request.set_size_bytes(get_blob(certificate, role).size_bytes());
+  request.set_size_bytes(get_blob(slice, role).size_bytes());
   for (const auto& copy : get_copies(slice, role)) {
     request.add_source_names(copy.name());
   }
@@ -126,9 +127,9 @@ SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::S
 
 bool SliceReplicator::advance(const Preferences& preferences) {
   bool is_complete = true;
-  for (const BlobRole role : list_blob_roles(slice_.certificate())) {
+  for (const BlobRole role : list_blob_roles(slice_)) {
     is_complete &= replicate(
-        role, is_solve_output(role) ? preferences.output_names : preferences.start_state_names);
+        role, role == BlobRole::kStartState ? preferences.start_state_names : preferences.output_names);
   }
   return is_complete;
 }
@@ -222,7 +223,7 @@ std::vector<std::string> SliceReplicator::list_candidates(
   std::erase_if(others, [&](const auto& name) { return std::ranges::count(names, name) > 0; });
   const std::set<std::string> used_domains = get_trusted_domains(
       membership,
-      get_copies(slice_, is_solve_output(role) ? BlobRole::kStartState : BlobRole::kOutput));
+      get_copies(slice_, role == BlobRole::kStartState ? BlobRole::kOutput : BlobRole::kStartState));
   std::ranges::stable_partition(others, [&](const auto& name) {
     return !used_domains.contains(membership.get_failure_domain(name));
   });
@@ -246,6 +247,7 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
   if (!progress.called_names.insert(name).second) return;
   pb::Envelope message = make_envelope(run_id_);
   *message.mutable_copy_request() = request;
+  if (saved_count_ > 0) message.mutable_progress()->set_saved_count(saved_count_);
   const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     change_call_.request();

@@ -1,4 +1,4 @@
-// Gives an accepted slice's output, start state and diagnostics copies in two failure domains each.
+// Gives each blob of an accepted slice copies in two failure domains.
 // It serves both the first save and every later repair.
 #pragma once
 
@@ -27,12 +27,14 @@ std::vector<std::string> rank_copy_nodes(const Membership& membership, const std
                                          int slice_index, BlobRole role);
 // The request that brings one of the slice's blobs from its listed copies.
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role);
+// The request that has a node hash its copy, and neither fetch nor recompute it.
+pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role);
 
 class SliceReplicator {
  public:
   // The nodes that probably have each blob already, and are therefore tried first.
   struct Preferences {
-    std::vector<std::string> output_names;  // Also for the diagnostics.
+    std::vector<std::string> output_names;  // Also for the diagnostics and the checkpoint.
     std::vector<std::string> start_state_names;
   };
 
@@ -43,6 +45,8 @@ class SliceReplicator {
   // Returns whether the copies are complete. Call at least once per kRetryPeriod until then.
   // This is the first save, whose source is this node.
   bool advance(const Preferences& preferences);
+  // The requests carry the run's saved count, by which their recipients release older checkpoints.
+  void set_saved_count(int saved_count) { saved_count_ = saved_count; }
   // As `advance`, for a later repair of one blob.
   bool advance_repair(BlobRole role) { return replicate(role, {}); }
   void set_start_state_copies(const Copies& copies) {
@@ -79,6 +83,7 @@ class SliceReplicator {
   pb::SavedSlice slice_;
   DeferredCall& change_call_;
   std::map<BlobRole, Progress> progress_;
+  int saved_count_ = 0;
   CallbackGuard guard_;
 };
 

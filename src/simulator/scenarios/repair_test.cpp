@@ -237,7 +237,7 @@ TEST(RepairTest, FilesThatTheRecordOmitsAreListedAgainWithoutARecomputation) {
     for (auto& [key, value] : image.metadata) {
       pb::SavedSlice slice;
       if (!key.starts_with("saved/") || !slice.ParseFromString(value)) continue;
-      for (const BlobRole role : kBlobRoles) get_mutable_copies(slice, role).Clear();
+      for (const BlobRole role : list_blob_roles(slice)) get_mutable_copies(slice, role).Clear();
       value = slice.SerializeAsString();
     }
     node.get_disk().restore_image(std::move(image));
