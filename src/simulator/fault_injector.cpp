@@ -96,6 +96,7 @@ void FaultInjector::start(Duration max_fault_duration) {
   static constexpr std::array kFaults{&FaultInjector::crash_node,
                                       &FaultInjector::crash_node,
                                       &FaultInjector::cut_all_power,
+                                      &FaultInjector::lose_slice_owners,
                                       &FaultInjector::cut_power_after_answer,
                                       &FaultInjector::crash_after_message,
                                       &FaultInjector::pause_node,

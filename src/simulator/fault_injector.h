@@ -73,6 +73,7 @@ class FaultInjector {
   void break_links_of_node();
   void crash_node();
   void cut_all_power();
+  void lose_slice_owners();
   void cut_power_after_answer();
   void crash_after_message();
   void pause_node();

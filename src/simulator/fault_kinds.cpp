@@ -59,6 +59,17 @@ void FaultInjector::cut_all_power() {
   }
 }
 
+void FaultInjector::lose_slice_owners() {
+  const double lost_share = random_.draw_boolean(0.5) ? 1 : random_.draw_fraction();
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!node.is_running() || !random_.draw_boolean(lost_share)) continue;
+    loop_.log("FAULT erases the unsaved work of {}", node.get_name());
+    node.crash(CrashKind::kPowerLoss);
+    node.get_disk().erase_unsaved_work();
+    start_node(node);
+  }
+}
+
 void FaultInjector::cut_power_after_answer() { is_power_cut_armed_ = true; }
 
 void FaultInjector::crash_after_message() { is_crash_after_message_armed_ = true; }

@@ -28,9 +28,13 @@ bool has_problem(const pb::RunStatus& status, const ReferenceRun* reference) {
   return reference != nullptr && status.problem_digest() == reference->get_problem_digest();
 }
 
-// False for an input of a submission that lost the race for the run's request ID.
-bool has_blob(const HistoryChecker::RunHistory& run, const Digest& digest) {
+// False for an input of a submission that lost the race for the run's request ID, and for a
+// checkpoint's copy of a state whose own slice has not been reported.
+bool pins_required_blob(const HistoryChecker::RunHistory& run, const pb::StoredPin& pin) {
+  const Digest& digest = pin.digest();
   for (const pb::Certificate& certificate : run.reference->get_certificates()) {
+    if (pin.expiry_saved_count() > 0 && certificate.slice_index() >= run.knowledge.accepted_count)
+      break;
     for (const BlobRole role : list_blob_roles(certificate)) {
       if (get_blob(certificate, role).digest() == digest) return true;
     }
@@ -294,7 +298,7 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
 void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredPin& pin) {
   const auto run = runs_.find(pin.run_id());
   if (run == runs_.end() || !run->second.knowledge.is_known || run->second.may_be_deleted ||
-      may_be_lost(pin.run_id()) || !has_blob(run->second, pin.digest())) {
+      may_be_lost(pin.run_id()) || !pins_required_blob(run->second, pin)) {
     return;
   }
   std::set<std::string_view> failure_domains;

@@ -191,9 +191,9 @@ void SimulatedAttempt::plan_solve(const Command& command) {
                      : cost_s;
     if (solve.purpose == SolvePurpose::kOutput) {
       if (node->draw_worker_death(submission.task)) node->gangs_.kill_member(member_id);
-      if (const auto& observer = leader_.context_.task_observer;
-          observer && is_serving(members_[index]))
-        observer({node->index_, coordinator_->run_id, submission.task, work_s});
+      if (is_serving(members_[index])) {
+        leader_.context_.report_task_start({node->index_, coordinator_->run_id, submission.task, work_s});
+      }
     }
     busy_time_s = work_s * node->get_worker_slowdown() / node->properties_.speed;
   }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "simulator/repeated_work_checker.h"
 #include "simulator/simulated_node.h"
 #include "simulator/simulated_starter.h"
 
@@ -84,6 +85,7 @@ class SimulatedCluster {
   Action answer_observer_;
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedStarter> starters_;  // By node index.
+  RepeatedWorkChecker repeated_work_checker_{context_, nodes_, options_.heartbeat_interval};
 };
 
 }  // namespace parareal::simulator

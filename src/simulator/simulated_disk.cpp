@@ -1,8 +1,10 @@
 #include "simulator/simulated_disk.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "protocol/blobs/blob_table.h"
+#include "protocol/slices/slice.h"
 
 namespace parareal::simulator {
 
@@ -20,6 +22,12 @@ const StoredBlob* SimulatedDisk::find_blob(const Digest& digest) const {
 bool SimulatedDisk::has_durable_blob(const Digest& digest) const {
   const StoredBlob* blob = find_blob(digest);
   return blob != nullptr && blob->is_synced && !blob->is_corrupt;
+}
+
+bool SimulatedDisk::is_pinned(const Digest& digest) const {
+  return std::ranges::any_of(image_.metadata, [suffix = format_hex(digest)](const auto& row) {
+    return row.first.starts_with(kPinKeyPrefix) && row.first.ends_with(suffix);
+  });
 }
 
 bool SimulatedDisk::has_metadata_key(const std::string& key) const {
@@ -79,6 +87,12 @@ void SimulatedDisk::corrupt_metadata(const std::function<bool(const std::string&
   std::erase_if(image.metadata,
                 [&](const auto& row) { return row.first == kJoinKey || is_damaged(row.first); });
   restore_image(std::move(image));
+}
+
+void SimulatedDisk::erase_unsaved_work() {
+  std::erase_if(image_.metadata,
+                [](const auto& row) { return row.first.starts_with(kSliceKeyPrefix); });
+  std::erase_if(image_.blobs, [&](const auto& entry) { return !is_pinned(entry.first); });
 }
 
 void SimulatedDisk::interrupt_writes(Random& random) {

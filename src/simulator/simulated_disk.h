@@ -33,6 +33,8 @@ class SimulatedDisk {
   // Returns nullptr if the blob is absent. It may be corrupt.
   const StoredBlob* find_blob(const Digest& digest) const;
   bool has_durable_blob(const Digest& digest) const;
+  // Whether the fsynced metadata has a pin of any run.
+  bool is_pinned(const Digest& digest) const;
   // Whether the metadata has the key once the queued batches are committed.
   bool has_metadata_key(const std::string& key) const;
   // How many fsynced copies of the blob faults have destroyed on this disk.
@@ -56,6 +58,9 @@ class SimulatedDisk {
   // Leaves what MetadataDatabase salvages: the rows whose keys are not `is_damaged`. The node is
   // not running.
   void corrupt_metadata(const std::function<bool(const std::string& key)>& is_damaged);
+  // Erases the slice logs and the unpinned blobs, as if another machine had owned the node's slices
+  // and vanished. The node is not running.
+  void erase_unsaved_work();
   // The process dies: a prefix of the queued metadata is durable. The page cache survives.
   void interrupt_writes(Random& random);
   // Each unsynced blob is lost, torn or intact, and removals that were not fsynced may be undone.

@@ -95,6 +95,16 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
   return duration - fault.blob_delay + std::min(fault.blob_delay, kSlowTransferRepeatDelay);
 }
 
+bool SimulatedNetwork::has_faults() const {
+  const auto is_faulty = [](const auto& entry) {
+    const LinkFault& fault = entry.second;
+    return fault.drops_messages || fault.drops_blobs ||
+           fault.message_delay + fault.blob_delay > Duration(0);
+  };
+  return conditions_.loss_probability > 0 || conditions_.stall_probability > 0 || filter_ ||
+         !blocked_directions_.empty() || std::ranges::any_of(link_faults_, is_faulty);
+}
+
 bool SimulatedNetwork::are_linked(int first_index, int second_index) const {
   const auto is_open = [this](int source_index, int destination_index) {
     const LinkFault fault = get_link_fault(source_index, destination_index);

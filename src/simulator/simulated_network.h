@@ -75,6 +75,8 @@ class SimulatedNetwork {
 
   // Whether bulk data passes directly in both directions.
   bool are_linked(int first_index, int second_index) const;
+  // Whether any traffic may be lost or held back.
+  bool has_faults() const;
   const NetworkConditions& get_conditions() const { return conditions_; }
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Blocks are counted, so that overlapping partitions end independently.

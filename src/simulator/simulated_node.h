@@ -36,6 +36,8 @@ struct NodeContext {
   HistoryChecker& checker;
   // If set, is called when a task starts.
   std::function<void(const TaskStart&)> task_observer;
+  // The same, for the RepeatedWorkChecker.
+  std::function<void(const TaskStart&)> task_checker{};
   // If set, is called for each hint to prepare a model.
   std::function<void(int node_index)> preparation_observer{};
   // If set, decides whether a task of several members fails.
@@ -43,6 +45,11 @@ struct NodeContext {
   // By address, the nodes that have ever had a gang member.
   std::map<std::string, SimulatedGangs*> gang_hosts{};
   std::map<std::string, ModelCosts> model_costs{};  // By job name.
+
+  void report_task_start(const TaskStart& start) const {
+    task_checker(start);
+    if (task_observer) task_observer(start);
+  }
 };
 
 // Beyond the network's latency and bandwidth.

@@ -39,7 +39,7 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
   }
   double work_s = result->work() * job->step_cost_us() * 1e-6 *
                   get_model_costs(*job).get_slice_factor(task.slice_index());
-  if (context_.task_observer) context_.task_observer({index_, run_id, task, work_s, task_id});
+  context_.report_task_start({index_, run_id, task, work_s, task_id});
   for (const pb::Blob& output : result->outputs()) {
     work_s += output.size_bytes() * properties_.blob_byte_cost_s;
   }

@@ -13,6 +13,10 @@ constexpr const char* kSliceKeyPrefix = "saved/";
 
 }  // namespace
 
+std::string get_saved_slice_key_prefix(const std::string& run_id) {
+  return kSliceKeyPrefix + run_id + "/";
+}
+
 void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state) {
   const size_t prefix_size = std::string_view(kSliceKeyPrefix).size();
   for (const auto& [key, value] : stored_state.metadata) {
@@ -62,7 +66,7 @@ RecordState::RecordState(MetadataWriter& metadata, pb::StoredRecord stored,
                          const StoredState& stored_state)
     : metadata_(metadata), stored_(std::move(stored)) {
   update_definition();
-  for (const auto& slice : load_messages<pb::SavedSlice>(stored_state, get_slice_key_prefix())) {
+  for (const auto& slice : load_messages<pb::SavedSlice>(stored_state, get_saved_slice_key_prefix(get_run_id()))) {
     set_slice(slice);
   }
 }
@@ -112,7 +116,7 @@ void RecordState::release_expired_checkpoints() {
 }
 
 void RecordState::store_slice(const pb::SavedSlice& slice) {
-  store(get_slice_key_prefix() + std::to_string(slice.certificate().slice_index()), slice);
+  store(get_saved_slice_key_prefix(get_run_id()) + std::to_string(slice.certificate().slice_index()), slice);
 }
 
 void RecordState::erase() {
@@ -134,12 +138,8 @@ void RecordState::update_definition() {
 
 void RecordState::erase_slices() {
   for (size_t index = 0; index < slices_.size(); ++index) {
-    if (slices_[index].revision()) metadata_.erase(get_slice_key_prefix() + std::to_string(index));
+    if (slices_[index].revision()) metadata_.erase(get_saved_slice_key_prefix(get_run_id()) + std::to_string(index));
   }
-}
-
-std::string RecordState::get_slice_key_prefix() const {
-  return kSliceKeyPrefix + get_run_id() + "/";
 }
 
 bool RecordState::set_slice(const pb::SavedSlice& slice) {

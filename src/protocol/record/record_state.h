@@ -12,6 +12,9 @@ namespace parareal {
 
 inline constexpr const char* kRecordKeyPrefix = "record/";
 
+// A saved slice's metadata key is this, followed by its index.
+std::string get_saved_slice_key_prefix(const std::string& run_id);
+
 // Erases the stored slices of each record whose register was lost with damaged metadata.
 void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state);
 
@@ -67,7 +70,6 @@ class RecordState {
   void erase();
 
  private:
-  std::string get_slice_key_prefix() const;
   void update_definition();
   void erase_slices();
   bool has_expired(const pb::Checkpoint& checkpoint) const;

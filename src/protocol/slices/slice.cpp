@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/failure.h"
+#include "protocol/slices/checkpoint.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
