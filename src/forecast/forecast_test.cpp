@@ -53,6 +53,15 @@ TEST(ForecastTest, UnsplitSequentialRunTakesItsSampledTimeWhateverItsArtificialC
   EXPECT_FALSE(compute_forecast({&input, 1}, 512, {})[0].is_measured);
 }
 
+TEST(ForecastTest, AwaitedRecomputationDelaysTheFinish) {
+  ForecastInput input = make_sequential_run();
+  input.accepted_count = 300;
+  input.work_ratio = 1;
+  const double undisturbed_s = predict_makespan_s({input}, 512);
+  input.recomputing_slice_count = 40;
+  EXPECT_NEAR(predict_makespan_s({input}, 512) - undisturbed_s, 40 * kSolveS, kSolveS / 2);
+}
+
 TEST(ForecastTest, QueuedRunStartsWhenItsPredecessorEndsAndInheritsItsStepTime) {
   std::vector<ForecastInput> inputs(3, make_sequential_run());
   for (int index = 1; index >= 0; --index) {

@@ -192,7 +192,8 @@ void SimulatedAttempt::plan_solve(const Command& command) {
     if (solve.purpose == SolvePurpose::kOutput) {
       if (node->draw_worker_death(submission.task)) node->gangs_.kill_member(member_id);
       if (is_serving(members_[index])) {
-        leader_.context_.report_task_start({node->index_, coordinator_->run_id, submission.task, work_s});
+        leader_.context_.report_task_start(
+            {node->index_, coordinator_->run_id, submission.task, work_s});
       }
     }
     busy_time_s = work_s * node->get_worker_slowdown() / node->properties_.speed;

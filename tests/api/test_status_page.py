@@ -200,6 +200,9 @@ def test_card_of_an_active_run_names_its_gang_or_the_run_that_blocks_it(browser,
     assert "3, with 30 slots" in browser.get_texts("#detail-facts dd")
     server.runs[0]["activity"] = [frontier | {"phase": "queued", "blocking_run_id": f"{4:016x}"}]
     browser.wait_for_text("#detail-message", "node-0, behind the urgent run basin-4 of analyst-4")
+    server.runs[0]["recomputing_slice_count"] = 3
+    first_index = server.runs[0]["accepted_count"] - 3
+    browser.wait_for_text("#detail-message", f"Recomputing 3 lost slices, from slice {first_index}")
 
 
 def test_each_fault_has_a_warning_that_ends_with_it(browser, server):

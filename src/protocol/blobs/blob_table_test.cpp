@@ -73,5 +73,51 @@ TEST_F(UnreadablePinnedBlobTest, IsReleasedWithItsRun) {
   EXPECT_FALSE(blobs_.is_unreadable(digest_));
 }
 
+class ExpiringPinTest : public testing::Test {
+ protected:
+  ExpiringPinTest() {
+    blobs_.handle_added(digest_);
+    blobs_.pin_until_expiry(run_id_, digest_, 10);
+  }
+
+  bool is_blob_kept(int saved_count) {
+    blobs_.release_expired_pins(run_id_, saved_count);
+    test_.advance_time({100});
+    blobs_.remove_expired_blobs();
+    return blobs_.contains(digest_);
+  }
+
+  TestCluster test_{1, 1};
+  BlobTable blobs_{test_.context, {}};
+  const Digest digest_ = compute_digest(std::string_view("state"));
+  const std::string run_id_ = "0123456789abcdef";
+};
+
+TEST_F(ExpiringPinTest, LastsUntilItsLatestCheckpointExpires) {
+  blobs_.pin_until_expiry(run_id_, digest_, 12);
+  blobs_.pin_until_expiry(run_id_, digest_, 11);
+  EXPECT_TRUE(is_blob_kept(11));
+  EXPECT_FALSE(is_blob_kept(12));
+}
+
+TEST_F(ExpiringPinTest, NeverReleasesABlobThatIsAlsoASavedState) {
+  blobs_.pin(run_id_, digest_);
+  blobs_.pin_until_expiry(run_id_, digest_, 11);
+  EXPECT_TRUE(is_blob_kept(100));
+}
+
+TEST_F(ExpiringPinTest, NeverReleasesABlobOfAnotherRun) {
+  blobs_.pin_until_expiry("ffffffffffffffff", digest_, 10);
+  EXPECT_TRUE(is_blob_kept(100));
+}
+
+TEST_F(ExpiringPinTest, StillExpiresAfterItsBlobWasUnreadable) {
+  blobs_.handle_unreadable(digest_);
+  blobs_.handle_added(digest_);
+  blobs_.handle_synced(digest_, test_.environment.last_sync_id);
+  EXPECT_TRUE(is_blob_kept(9));
+  EXPECT_FALSE(is_blob_kept(10));
+}
+
 }  // namespace
 }  // namespace parareal

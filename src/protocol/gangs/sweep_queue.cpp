@@ -49,7 +49,8 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now, b
   bool has_abandoned = false;
   if (sweep == sweeps_.end()) {
     has_abandoned = remove_sweeps([&](const Sweep& other) {
-      return !is_replay && other.task.kind() == task.kind() && other.requested_end_index == slice_index;
+      return !is_replay && other.task.kind() == task.kind() &&
+             other.requested_end_index == slice_index;
     });
     sweep = sweeps_.emplace(sweeps_.end());
     sweep->task = task;

@@ -66,7 +66,8 @@ RecordState::RecordState(MetadataWriter& metadata, pb::StoredRecord stored,
                          const StoredState& stored_state)
     : metadata_(metadata), stored_(std::move(stored)) {
   update_definition();
-  for (const auto& slice : load_messages<pb::SavedSlice>(stored_state, get_saved_slice_key_prefix(get_run_id()))) {
+  for (const auto& slice :
+       load_messages<pb::SavedSlice>(stored_state, get_saved_slice_key_prefix(get_run_id()))) {
     set_slice(slice);
   }
 }
@@ -116,7 +117,9 @@ void RecordState::release_expired_checkpoints() {
 }
 
 void RecordState::store_slice(const pb::SavedSlice& slice) {
-  store(get_saved_slice_key_prefix(get_run_id()) + std::to_string(slice.certificate().slice_index()), slice);
+  store(
+      get_saved_slice_key_prefix(get_run_id()) + std::to_string(slice.certificate().slice_index()),
+      slice);
 }
 
 void RecordState::erase() {
@@ -138,7 +141,8 @@ void RecordState::update_definition() {
 
 void RecordState::erase_slices() {
   for (size_t index = 0; index < slices_.size(); ++index) {
-    if (slices_[index].revision()) metadata_.erase(get_saved_slice_key_prefix(get_run_id()) + std::to_string(index));
+    if (slices_[index].revision())
+      metadata_.erase(get_saved_slice_key_prefix(get_run_id()) + std::to_string(index));
   }
 }
 

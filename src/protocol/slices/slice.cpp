@@ -178,8 +178,7 @@ void Slice::advance() {
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
     successor_link_.advance(output);
-    if (is_needed || log_.has_final_input())
-      predecessor_link_.advance(is_repair);
+    if (is_needed || log_.has_final_input()) predecessor_link_.advance(is_repair);
     if (output.certificate) {
       save();
     } else if (needs_all_tasks()) {
@@ -346,8 +345,8 @@ void Slice::save() {
     replicator_.emplace(context_, run_->get_id(), *accepted_slice_, advance_call_);
   }
   replicator_->set_saved_count(run_->get_progress().saved_count());
-  // The successor needs the output and the checkpoint anyway, and the predecessor has sent the start
-  // state.
+  // The successor needs the output and the checkpoint anyway, and the predecessor has sent the
+  // start state.
   const std::string& own_name = context_.runtime.get_name();
   if (!replicator_->advance(
           {.output_names = {own_name, run_->get_owner_name(slice_index_ + 1)},

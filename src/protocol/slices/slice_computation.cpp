@@ -13,7 +13,8 @@ constexpr int kMaxLocalFailureCount = 6;
 }  // namespace
 
 SliceComputation::SliceComputation(const SliceServices& services, std::shared_ptr<Run> run,
-                                   SliceLog& log, PredecessorLink& predecessor_link, DeferredCall& advance_call)
+                                   SliceLog& log, PredecessorLink& predecessor_link,
+                                   DeferredCall& advance_call)
     : services_(services),
       run_(std::move(run)),
       log_(log),

@@ -128,8 +128,8 @@ SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::S
 bool SliceReplicator::advance(const Preferences& preferences) {
   bool is_complete = true;
   for (const BlobRole role : list_blob_roles(slice_)) {
-    is_complete &= replicate(
-        role, role == BlobRole::kStartState ? preferences.start_state_names : preferences.output_names);
+    is_complete &= replicate(role, role == BlobRole::kStartState ? preferences.start_state_names
+                                                                 : preferences.output_names);
   }
   return is_complete;
 }
@@ -222,8 +222,8 @@ std::vector<std::string> SliceReplicator::list_candidates(
       rank_copy_nodes(membership, run_id_, slice_.certificate().slice_index(), role);
   std::erase_if(others, [&](const auto& name) { return std::ranges::count(names, name) > 0; });
   const std::set<std::string> used_domains = get_trusted_domains(
-      membership,
-      get_copies(slice_, role == BlobRole::kStartState ? BlobRole::kOutput : BlobRole::kStartState));
+      membership, get_copies(slice_, role == BlobRole::kStartState ? BlobRole::kOutput
+                                                                   : BlobRole::kStartState));
   std::ranges::stable_partition(others, [&](const auto& name) {
     return !used_domains.contains(membership.get_failure_domain(name));
   });

@@ -41,6 +41,12 @@ TestProblemOptions make_problem_options(const MethodCase& method_case, int slice
     scheme.insert(scheme.end(),
                   {make_number_parameter("max_work_ratio", 3),
                    make_number_parameter("initial_window", 2), make_number_parameter("window", 3)});
+  } else if (method == Method::kReducedChain) {
+    options.schedule = pb::SCHEDULE_LATENCY;
+    // Slices settle too early, so the run needs several cycles.
+    scheme.insert(scheme.end(), {make_number_parameter("first_settling_factor", 1000),
+                                 make_number_parameter("settling_factor", 1000)});
+    options.tolerance = 1e-3;
   } else {
     // The slices are then accepted a few at a time.
     options.model_parameters.push_back(make_text_parameter("coarse_behavior", "wrong"));
@@ -49,7 +55,6 @@ TestProblemOptions make_problem_options(const MethodCase& method_case, int slice
     options.model_parameters.push_back(make_boolean_parameter("middle_solver", true));
     scheme.push_back(make_text_parameter("middle_solver", "small-step"));
   }
-  if (method == Method::kReducedChain) options.schedule = pb::SCHEDULE_LATENCY;
   return options;
 }
 
@@ -219,16 +224,15 @@ std::string format_case(const testing::TestParamInfo<ResumeTest::ParamType>& inf
                      is_split ? "split" : "unsplit");
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Methods, ResumeTest,
-    testing::Combine(testing::Values(MethodCase{Method::kSequential},
-                                     MethodCase{Method::kSingleSweep, 4},
-                                     MethodCase{Method::kWindowed},
-                                     MethodCase{Method::kMultilevel, 4},
-                                     MethodCase{Method::kTextbook, 2},
-                                     MethodCase{Method::kReducedChain}),
-                     testing::Bool()),
-    format_case);
+INSTANTIATE_TEST_SUITE_P(Methods, ResumeTest,
+                         testing::Combine(testing::Values(MethodCase{Method::kSequential},
+                                                          MethodCase{Method::kSingleSweep, 4},
+                                                          MethodCase{Method::kWindowed},
+                                                          MethodCase{Method::kMultilevel, 4},
+                                                          MethodCase{Method::kTextbook, 2},
+                                                          MethodCase{Method::kReducedChain}),
+                                          testing::Bool()),
+                         format_case);
 
 // A solve outlasts the detection of a loss.
 class LongSolveResumeTest : public ResumeTest {
