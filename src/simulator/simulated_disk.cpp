@@ -121,10 +121,11 @@ void SimulatedDisk::restore_image(DiskImage image) {
   for (const auto& [digest, blob] : image_.blobs) {
     if (has_durable_blob(digest)) durable_digests.push_back(digest);
   }
-  // A copy whose pin is lost is garbage to its node, even if the file survives.
+  // A copy whose pin is lost, or expires again, is garbage to its node, even if the file survives.
   for (const auto& [key, value] : image_.metadata) {
     pb::StoredPin pin;
-    if (key.starts_with(kPinKeyPrefix) && !image.metadata.contains(key) &&
+    if (key.starts_with(kPinKeyPrefix) &&
+        (!image.metadata.contains(key) || image.metadata.at(key) != value) &&
         pin.ParseFromString(value) && has_durable_blob(pin.digest())) {
       ++destroyed_copy_counts_[pin.digest()];
     }

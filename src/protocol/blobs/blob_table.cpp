@@ -36,6 +36,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
   }
   unconfirmed_pins_ = pins_by_run_id_;
   recovered_digests_ = unpinned_digests_;
+  for (const auto& [key, saved_count] : expiry_saved_counts_) recovered_digests_.insert(key.second);
   // A power loss may have torn any of them. Verifying all now finds those together, and not each
   // only after the one that is computed from it.
   for (const Digest& digest : recovered_digests_) make_durable(digest);

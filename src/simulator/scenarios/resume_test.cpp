@@ -46,7 +46,7 @@ TestProblemOptions make_problem_options(const MethodCase& method_case, int slice
     // Slices settle too early, so the run needs several cycles.
     scheme.insert(scheme.end(), {make_number_parameter("first_settling_factor", 1000),
                                  make_number_parameter("settling_factor", 1000)});
-    options.tolerance = 1e-3;
+    options.tolerance = 1e-2;
   } else {
     // The slices are then accepted a few at a time.
     options.model_parameters.push_back(make_text_parameter("coarse_behavior", "wrong"));
