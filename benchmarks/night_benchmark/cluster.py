@@ -37,6 +37,21 @@ def get_speed_sum(options: argparse.Namespace, cluster: Cluster) -> float:
     return cluster.solve_slot_count
 
 
+def compute_live_speed_sum(
+    options: argparse.Namespace, cluster: Cluster, lost_names: list[str]
+) -> float:
+    """As get_speed_sum, without the local nodes `lost_names`."""
+    scales = compute_cost_scales(options.nodes, options.speed_spread)
+    live_speed_sum = sum(
+        1 / scale
+        for node, scale in zip(cluster.local_nodes, scales, strict=True)
+        if node["name"] not in lost_names
+    )
+    if options.speed_sum:
+        return float(options.speed_sum * live_speed_sum / options.nodes)
+    return min(live_speed_sum, get_speed_sum(options, cluster))
+
+
 def describe_cluster(client: Client, local_nodes: list[Document]) -> Cluster:
     nodes = [node for node in client.list_nodes() if node["alive"] and node["mode"] == "active"]
     return Cluster(client, nodes, sum(node["solve_slots"] for node in nodes), local_nodes)

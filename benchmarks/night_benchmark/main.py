@@ -43,6 +43,7 @@ from night_benchmark.report import (
     format_report,
     get_exit_code,
     make_report,
+    summarize_faults,
     summarize_run,
 )
 from night_benchmark.timing import (
@@ -152,11 +153,8 @@ def measure_night(
     if plan:
         figures["plan"] = plan | {"ratio": plan["duration_s"] / night.duration_s}
     if disturbances and (options.kill_fraction or options.pause_fraction):
-        figures["faults"] = {
-            "time_s": disturbances.start_time_s,
-            "killed_nodes": disturbances.killed_nodes,
-            "paused_nodes": disturbances.paused_nodes,
-        }
+        faults = summarize_faults(options, cluster, disturbances, arrival_times_s, durations_s)
+        figures["faults"] = faults | {"live_floor_ratio": night.duration_s / faults["live_floor_s"]}
     if not (urgent_path and urgent_run):
         return figures, statuses
     idle_run = time_job(cluster.client, urgent_path)

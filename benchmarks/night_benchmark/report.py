@@ -6,9 +6,10 @@ import os
 import statistics
 
 from night_benchmark.client import Document, TimedRuns
-from night_benchmark.cluster import Cluster, get_speed_sum
+from night_benchmark.cluster import Cluster, compute_live_speed_sum, get_speed_sum
+from night_benchmark.disturbances import Disturbances
 from night_benchmark.options import FULL_STEP_COUNT
-from night_benchmark.timing import compute_floor_s
+from night_benchmark.timing import CapacityLoss, compute_floor_s
 
 REPORT_VERSION = 1
 FULL_SERIAL_DURATION_H = 30
@@ -63,6 +64,25 @@ def compute_figures(
         "speed_up": serial_makespan_s / night.duration_s,
         "work_ratio": work_s / sum(serial_durations_s.values()),
         "utilization": work_s / (speed_sum * night.duration_s),
+    }
+
+
+def summarize_faults(
+    options: argparse.Namespace,
+    cluster: Cluster,
+    disturbances: Disturbances,
+    arrival_times_s: list[float],
+    serial_durations_s: list[float],
+) -> Document:
+    lost_names = disturbances.killed_nodes + disturbances.paused_nodes
+    live_speed_sum = compute_live_speed_sum(options, cluster, lost_names)
+    loss = CapacityLoss(disturbances.start_time_s, live_speed_sum)
+    speed_sum = get_speed_sum(options, cluster)
+    return {
+        "time_s": loss.time_s,
+        "killed_nodes": disturbances.killed_nodes,
+        "paused_nodes": disturbances.paused_nodes,
+        "live_floor_s": compute_floor_s(arrival_times_s, serial_durations_s, speed_sum, loss),
     }
 
 
@@ -195,6 +215,10 @@ def format_report(report: Document) -> str:
         lines.append(
             f"faults       {len(faults['killed_nodes'])} nodes killed and"
             f" {len(faults['paused_nodes'])} paused after {faults['time_s']:.1f} s"
+        )
+        lines.append(
+            f"live floor   {faults['live_floor_s']:.1f} s; makespan / live floor ="
+            f" {faults['live_floor_ratio']:.3f}"
         )
     if urgent := report.get("urgent"):
         lines.append(

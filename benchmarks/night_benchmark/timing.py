@@ -3,10 +3,17 @@
 import argparse
 import itertools
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from night_benchmark.client import Client, TimedRuns, map_in_parallel
 from night_benchmark.jobs import Job
+
+
+@dataclass(frozen=True)
+class CapacityLoss:
+    time_s: float  # Since the first submission.
+    live_speed_sum: float  # From then on.
 
 
 def compute_artificial_duration_s(options: argparse.Namespace, job: Job) -> float:
@@ -20,14 +27,23 @@ def compute_artificial_floor_s(
 
 
 def compute_floor_s(
-    arrival_times_s: list[float], serial_durations_s: list[float], speed_sum: float
+    arrival_times_s: list[float],
+    serial_durations_s: list[float],
+    speed_sum: float,
+    loss: CapacityLoss | None = None,
 ) -> float:
-    """No schedule ends before the work that arrives from any time on is done at full speed."""
+    """No schedule ends before the live slots have done the work that arrives from any time on."""
     runs = list(zip(arrival_times_s, serial_durations_s, strict=True))
-    return max(
-        start_s + sum(work_s for arrival_s, work_s in runs if arrival_s >= start_s) / speed_sum
-        for start_s in arrival_times_s
-    )
+
+    def compute_end_time_s(start_s: float) -> float:
+        work_s = sum(duration_s for arrival_s, duration_s in runs if arrival_s >= start_s)
+        end_s = start_s + work_s / speed_sum
+        if loss is None or end_s <= loss.time_s:
+            return end_s
+        slowdown_time_s = max(start_s, loss.time_s)
+        return slowdown_time_s + (end_s - slowdown_time_s) * speed_sum / loss.live_speed_sum
+
+    return max(map(compute_end_time_s, arrival_times_s))
 
 
 def find_serial_durations_s(

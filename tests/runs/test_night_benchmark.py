@@ -17,7 +17,7 @@ from night_benchmark.monitoring import (
 )
 from night_benchmark.options import parse_options
 from night_benchmark.report import estimate_full_night, format_report
-from night_benchmark.timing import compute_floor_s
+from night_benchmark.timing import CapacityLoss, compute_floor_s
 from night_benchmark.workload import choose_cases, make_night_jobs
 from support.harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
 
@@ -152,6 +152,8 @@ def test_disturbed_night_is_checked_and_reported():
     assert (report["verified_count"], report["miss_count"]) == (5, 0)
     assert report["true_error"] <= report["error_bound"] <= 1e-3
     assert len(report["faults"]["killed_nodes"]) == len(report["faults"]["paused_nodes"]) == 1
+    assert report["floor_s"] < report["faults"]["live_floor_s"] < report["makespan_s"]
+    assert "makespan / live floor" in format_report(report)
     assert report["scaled_makespan_h"] == pytest.approx(30 * report["makespan_s"] / 8)
     urgent, idle = report["runs"][-2:]
     assert urgent["trajectory_sha256"] == idle["trajectory_sha256"]
@@ -199,6 +201,12 @@ def test_termination_during_the_start_stops_the_nodes(tmp_path):
 def test_floor_counts_late_arrivals():
     assert compute_floor_s([0, 1], [30, 10], speed_sum=10) == 4
     assert compute_floor_s([0, 5], [30, 10], speed_sum=10) == 6
+
+
+def test_live_floor_integrates_the_capacity_that_was_alive():
+    assert compute_floor_s([0, 0], [30, 30], 10, CapacityLoss(time_s=2, live_speed_sum=5)) == 10
+    assert compute_floor_s([0, 9], [30, 10], 10, CapacityLoss(time_s=2, live_speed_sum=5)) == 11
+    assert compute_floor_s([0, 0], [30, 30], 10, CapacityLoss(time_s=7, live_speed_sum=5)) == 6
 
 
 def test_uneven_night_follows_its_seed(tmp_path):
