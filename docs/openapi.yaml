@@ -6,6 +6,7 @@ info:
     Every node serves this API for the whole cluster. A client that gets 503 or no answer tries
     another node; every request is safe to repeat. Later versions may add response fields.
     Every GET operation also answers HEAD.
+    A request with the header `Parareal-Cluster-Id` gets 503 from a node of any other cluster.
 servers:
   - url: http://127.0.0.1:7401
 security:
@@ -498,6 +499,7 @@ components:
       required: [answering_node, nodes]
       properties:
         answering_node: { type: string }
+        cluster_id: { type: string, description: 16 hexadecimal digits. }
         active_run_count: { type: integer }
         reserved_disk_bytes: { type: integer, description: The storage that the active runs need. }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }

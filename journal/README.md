@@ -38,6 +38,7 @@ open ones.
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
 | [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
+| [founding-and-recovery](founding-and-recovery.md) | Who may start a cluster, and how does one continue after a lost majority or a restore? |
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk, or the loss of many machines? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |

@@ -86,3 +86,5 @@ ignored a record of another path. A node now refuses a changed directory without
 
 An independent test of the check for copies, run by a model, found that it refused a local node whose port `cluster up` had replaced, if its other
 seeds were removed. That command now adds the usual seeds to any node that it moves (`test_port_is_replaced_although_the_other_seeds_were_removed`).
+
+**Superseded** by [explicit founding and recovery](../founding-and-recovery.md), which replaced these mechanisms and their tests.

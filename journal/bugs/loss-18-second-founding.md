@@ -49,3 +49,5 @@ That fix wrote on the event loop only if the file named no present member. A rev
 a first join, or a later addition, after the node had acknowledged that roster. The metadata committer now writes the file, before the batch with the same
 change, and the special case is gone. The cost is one file replacement before such a commit. A list of 16 or more addresses follows a rumor only at the next tick.
 `test_crash_loses_no_stored_member_from_member_file` shows the fix.
+
+**Superseded** by [explicit founding and recovery](../founding-and-recovery.md), which replaced these mechanisms and their tests.

@@ -43,16 +43,20 @@ parareal cluster init --directory "$cluster_directory" --data-directory data --p
   --api-port "$api_port" --solve-slots "$SLURM_CPUS_PER_TASK" --allow-job-code \
   "${init_options[@]}" "${hosts[@]}" > /dev/null
 export PARAREAL_CONFIG=$cluster_directory/client.toml
-# A cluster is founded only once all its seeds answer, so this script's host is the only seed.
-seed_host=${hosts[0]}
+# The cluster begins on its first seed. Any host but this script's may fail to start.
+seed_index=0
 for index in "${!hosts[@]}"; do
-  [[ ${slurm_names[index]} != "${SLURMD_NODENAME:-}" ]] || seed_host=${hosts[index]}
+  [[ ${slurm_names[index]} != "${SLURMD_NODENAME:-}" ]] || seed_index=$index
 done
 for index in "${!hosts[@]}"; do
-  sed -zE "s/seed_addresses = \[[^]]*\]/seed_addresses = ['$seed_host:$port']/" \
+  sed -zE "s/seed_addresses = \[[^]]*\]/seed_addresses = ['${hosts[seed_index]}:$port']/" \
     "$cluster_directory/hosts/${hosts[index]}/parareald.toml" \
     > "$config_directory/${slurm_names[index]}.toml"
 done
+parareal cluster create "$config_directory"/*.toml --directory "$cluster_directory" \
+  --output "$cluster_directory/data" > /dev/null
+# It is written under TMPDIR, since a shared file system may lack locks.
+mv "$cluster_directory/data" "$config_directory/${slurm_names[seed_index]}.data"
 
 # Runs on each host. The node's data stays on the host's own disk, under TMPDIR.
 # shellcheck disable=SC2317 # srun calls it.
@@ -61,6 +65,7 @@ run_node() {
   trap 'rm -rf "$node_directory"' EXIT
   trap : TERM # Slurm signals parareald too; its exit status becomes the task's.
   cp "$1/$SLURMD_NODENAME.toml" "$node_directory/parareald.toml"
+  [[ ! -d $1/$SLURMD_NODENAME.data ]] || mv "$1/$SLURMD_NODENAME.data" "$node_directory/data"
   umask 077
   echo "$NODE_CERTIFICATE" > "$node_directory/cluster.crt"
   echo "$NODE_KEY" > "$node_directory/cluster.key"

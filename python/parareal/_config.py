@@ -1,6 +1,7 @@
 """The client configuration file that `parareal cluster up` and `cluster init` write."""
 
 import os
+import re
 import ssl
 import tomllib
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from pathlib import Path
 
 from parareal.errors import ConfigurationError
 
-_KEYS = ("api_urls", "token_file", "certificate_file")
+_KEYS = ("api_urls", "token_file", "certificate_file", "cluster_id")
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,7 @@ class ClientConfig:
     api_urls: tuple[str, ...]
     token: str = field(repr=False)
     tls_context: ssl.SSLContext
+    cluster_id: str | None
 
 
 def read_config(path: str | os.PathLike[str] | None) -> ClientConfig:
@@ -52,7 +54,13 @@ def _parse_config(path: Path) -> ClientConfig:
     token = resolve_file("token_file").read_text(encoding="utf-8-sig").strip()
     if not (token and token.isascii() and token.isprintable()):
         raise ValueError(f"token_file={table['token_file']!r} does not hold one line of ASCII")
-    return ClientConfig(path, tuple(url.rstrip("/") for url in urls), token, tls_context)
+    cluster_id = table.get("cluster_id")
+    if cluster_id is not None and not (
+        isinstance(cluster_id, str) and re.fullmatch(r"[0-9a-fA-F]{16}", cluster_id)
+    ):
+        raise ValueError(f"cluster_id={cluster_id!r} is invalid; expected 16 hexadecimal digits")
+    api_urls = tuple(url.rstrip("/") for url in urls)
+    return ClientConfig(path, api_urls, token, tls_context, cluster_id)
 
 
 def _is_http_url(value: object) -> bool:

@@ -130,6 +130,8 @@ class Transport:
             connection.connect()
             connection.sock.settimeout(timeout_s)
             headers = {"Authorization": f"Bearer {self._config.token}"}
+            if self._config.cluster_id:
+                headers["Parareal-Cluster-Id"] = self._config.cluster_id
             if body is not None:
                 headers["Content-Type"] = "application/json"
             connection.request(method, target, body, headers)

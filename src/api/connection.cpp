@@ -222,7 +222,7 @@ class Connection {
     }
     const auto& message = parser.get();
     const RequestHeader header{message.method_string(), message.target(),
-                               message[http::field::authorization]};
+                               message[http::field::authorization], message["Parareal-Cluster-Id"]};
     Result<RoutedRequest> routed = state_->router.route_request(header);
     if (!routed) co_return make_error_response(routed.error());
     if (routed->endpoint == nullptr) co_return co_await receive_blob(parser, routed->request);

@@ -85,8 +85,10 @@ const Route* find_route(const RequestHeader& header, Request& request) {
 
 }  // namespace
 
-Router::Router(std::string_view token, const Backend& backend)
-    : token_digest_(compute_digest(token)), backend_(backend) {}
+Router::Router(std::string_view token, const Backend& backend, ClusterIdCheck check_cluster_id)
+    : token_digest_(compute_digest(token)),
+      check_cluster_id_(std::move(check_cluster_id)),
+      backend_(backend) {}
 
 Result<RoutedRequest> Router::route_request(const RequestHeader& header) const {
   Request request;
@@ -106,6 +108,11 @@ Result<RoutedRequest> Router::route_request(const RequestHeader& header) const {
         boost::urls::pct_string_view(header.target.substr(0, header.target.find('?'))).decode());
     return make_error(is_path_valid ? ErrorCode::kInvalidArgument : ErrorCode::kNotFound,
                       "the target {:.200} does not encode UTF-8 text", header.target);
+  }
+  if (check_cluster_id_ && request.is_authenticated && !header.cluster_id.empty()) {
+    const Result<ClusterId> cluster_id = parse_cluster_id(header.cluster_id);
+    RETURN_IF_ERROR(cluster_id);
+    RETURN_IF_ERROR(check_cluster_id_(*cluster_id));
   }
   if (route->requires_ready_node && !backend_.is_ready()) {
     return make_error(ErrorCode::kUnavailable,

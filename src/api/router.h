@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "api/endpoints.h"
+#include "api/server.h"
 
 namespace parareal::api {
 
@@ -12,6 +13,7 @@ struct RequestHeader {
   std::string_view method;
   std::string_view target;
   std::string_view authorization;
+  std::string_view cluster_id = {};  // Empty if any cluster may answer.
 };
 
 struct RoutedRequest {
@@ -21,7 +23,7 @@ struct RoutedRequest {
 
 class Router {
  public:
-  Router(std::string_view token, const Backend& backend);
+  Router(std::string_view token, const Backend& backend, ClusterIdCheck check_cluster_id = {});
 
   // Without the token, every request but those for the page's files and health fails alike.
   Result<RoutedRequest> route_request(const RequestHeader& header) const;
@@ -30,6 +32,7 @@ class Router {
   bool has_valid_token(std::string_view authorization) const;
 
   Digest token_digest_;
+  ClusterIdCheck check_cluster_id_;
   const Backend& backend_;
 };
 

@@ -44,7 +44,7 @@ class ListeningServer final : public Server {
   // Throws boost::system::system_error.
   ListeningServer(asio::io_context& io_context, const ServerConfig& config, Backend& backend)
       : state_(new ServerState{{config.node_name, backend, make_scheduler(io_context)},
-                               Router(config.token, backend),
+                               Router(config.token, backend, config.check_cluster_id),
                                std::nullopt}),
         acceptor_(io_context, {asio::ip::make_address(config.listen_host), config.listen_port}) {
     set_close_on_exec(acceptor_.native_handle());

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "api/backend.h"
+#include "common/cluster_id.h"
 #include "common/result.h"
 
 namespace boost::asio {
@@ -13,6 +15,9 @@ class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace parareal::api {
+
+// Fails if a request that names this cluster must not be served.
+using ClusterIdCheck = std::function<Result<void>(ClusterId)>;
 
 struct ServerConfig {
   std::string node_name;
@@ -24,6 +29,7 @@ struct ServerConfig {
   std::string certificate_file;
   std::string key_file;
   bool requires_tls = false;  // Serves HTTPS on a loopback address too.
+  ClusterIdCheck check_cluster_id = {};
 };
 
 class Server {

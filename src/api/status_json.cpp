@@ -238,6 +238,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
       nodes.back()["relayed_peers"] = member.unreachable_names();
   }
   return {{"answering_node", cluster.answering_node_name()},
+          {"cluster_id", cluster.cluster_id()},
           {"active_run_count", cluster.active_run_count()},
           {"reserved_disk_bytes", cluster.reserved_disk_bytes()},
           {"nodes", std::move(nodes)}};

@@ -26,6 +26,8 @@ void add_commands(Command& root) {
   add_cluster_down_command(cluster);
   add_cluster_status_command(cluster);
   add_cluster_init_command(cluster);
+  add_cluster_create_command(cluster);
+  add_cluster_recover_command(cluster);
   add_node_mode_commands(cluster);
 
   Command model = root.add_group("model", "Check, bundle or attach a model");

@@ -14,6 +14,7 @@
 #include "api/server.h"
 #include "common/memory_limit.h"
 #include "daemon/api_backend.h"
+#include "daemon/cluster_binding.h"
 #include "daemon/continuation_starter.h"
 #include "daemon/copy_check.h"
 #include "daemon/member_file.h"
@@ -21,8 +22,10 @@
 #include "daemon/mount_record.h"
 #include "daemon/process_settings.h"
 #include "host/scratch_directory.h"
+#include "job/cluster_id_key.h"
 #include "ocean_heat/ocean_heat.h"
 #include "protocol/core/metadata_writer.h"
+#include "protocol/gossip/cluster_identity.h"
 #include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
@@ -70,7 +73,7 @@ struct ExitStatus {
 // and unpack bundles.
 class Daemon {
  public:
-  Daemon(const DaemonConfig& config, Logger& logger) : config_(config), logger_(logger) {}
+  Daemon(DaemonConfig config, Logger& logger) : config_(std::move(config)), logger_(logger) {}
 
   Result<void> start() {
     std::string token;
@@ -80,6 +83,16 @@ class Daemon {
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
     RETURN_IF_ERROR(load_member_list(stored_state));
+    const Result<ClusterId> cluster_id = resolve_cluster_id(config_, stored_state);
+    if (!cluster_id && cluster_id.error().code == ErrorCode::kConflict) {
+      retire_node(cluster_id.error().message);
+      return {};
+    }
+    RETURN_IF_ERROR(cluster_id);
+    adopt_cluster_id(*cluster_id);
+    cluster_ids_ = list_stored_cluster_ids(config_.data_directory, stored_state);
+    cluster_ids_.push_back(*cluster_id);
+    config_.node.random_seed = generate_random_seed();
     const auto refusal = find_running_original(config_, stored_state, *tls_context_, *store_);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) {
@@ -92,7 +105,6 @@ class Daemon {
     start_bundle_services();
     node_config.models = list_models();
     node_config.bundle_runtimes = bundle_policy_->list_runtimes();
-    node_config.random_seed = generate_random_seed();
     RETURN_IF_ERROR(start_transport());
     RETURN_IF_ERROR(start_node_and_api(node_config, stored_state, token));
     logger_.write_log(
@@ -170,7 +182,7 @@ class Daemon {
         *std::move(database), *std::move(reserve),
         MetadataCommitter::Handlers{post_to_host(&NodeHost::handle_metadata_written), log_failure});
 
-    RETURN_IF_ERROR(store_result(BlobStore::open(directory / "blobs", kMinFreeBytes,
+    RETURN_IF_ERROR(store_result(BlobStore::open(directory / kBlobDirectoryName, kMinFreeBytes,
                                                  post_to_host(&NodeHost::handle_blob_lost)),
                                  store_));
     stored_state.blob_digests = store_->list_digests();
@@ -218,15 +230,30 @@ class Daemon {
     Result<void> outcome =
         store_result(read_member_file(config_.member_file), stored_state.member_list);
     if (outcome || outcome.error().code != ErrorCode::kDataLoss) return outcome;
-    if (!stored_state.metadata.contains(kJoinKey)) {
-      return make_error(
-          ErrorCode::kDataLoss,
-          "{}; delete it, and put another seed first in seed_addresses if this node is the first",
-          outcome.error().message);
-    }
     logger_.write_log(LogLevel::kWarning,
                       outcome.error().message + "; rewriting it from the roster");
     return {};
+  }
+
+  void adopt_cluster_id(ClusterId cluster_id) {
+    if (std::exchange(config_.node.cluster_id, cluster_id) == cluster_id) return;
+    const Result<void> outcome = store_configured_cluster_id(config_.config_file, cluster_id);
+    logger_.write_log(
+        outcome ? LogLevel::kInfo : LogLevel::kWarning,
+        fmt::format("the upgraded cluster has cluster_id={}; {}", format_cluster_id(cluster_id),
+                    outcome ? "added that key to the configuration"
+                            : "a new node needs that key, which cannot be added to "
+                              "this configuration: " +
+                                  outcome.error().message));
+  }
+
+  Result<void> check_requested_cluster(ClusterId cluster_id) const {
+    if (has_common_id(cluster_ids_, {cluster_id})) return {};
+    return make_error(
+        ErrorCode::kUnavailable,
+        "node {} has cluster_id={}, but the client's configuration has cluster_id={}; "
+        "after `parareal cluster recover`, clients need the new client.toml",
+        config_.node.name, format_cluster_id(cluster_ids_.front()), format_cluster_id(cluster_id));
   }
 
   Result<void> start_transport() {
@@ -301,18 +328,22 @@ class Daemon {
         .token = token,
         .certificate_file = config_.certificate_file,
         .key_file = config_.key_file,
-        .requires_tls = config_.node.api_url.starts_with("https://")};
+        .requires_tls = config_.node.api_url.starts_with("https://"),
+        .check_cluster_id = std::bind_front(&Daemon::check_requested_cluster, this)};
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
   // The file is fsynced before the roster rows of the same event.
   void store_member_list(MemberList member_list) {
+    cluster_ids_ = member_list.cluster_ids;
     metadata_committer_->submit_file_write([this, member_list = std::move(member_list)] {
-      const Result<void> written = write_member_file(config_.member_file, member_list);
-      if (written) return;
-      logger_.write_log(LogLevel::kWarning,
-                        "with an empty data directory, this node could found a second cluster: " +
-                            written.error().message);
+      for (const Result<void>& outcome :
+           {write_member_file(config_.member_file, member_list),
+            write_cluster_id_file(config_.data_directory, config_.node.cluster_id)}) {
+        if (outcome) continue;
+        logger_.write_log(LogLevel::kWarning,
+                          "cannot record the node's cluster: " + outcome.error().message);
+      }
     });
   }
 
@@ -322,7 +353,8 @@ class Daemon {
     retirement_timer_.async_wait([this](boost::system::error_code) { event_loop_.stop(); });
   }
 
-  const DaemonConfig& config_;
+  DaemonConfig config_;
+  std::vector<ClusterId> cluster_ids_;  // Any of them names the cluster in a client's request.
   Logger& logger_;
   ExitStatus exit_status_;
 

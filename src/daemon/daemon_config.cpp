@@ -2,11 +2,13 @@
 
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/host_name.hpp>
+#include <regex>
 
 #include "bundle/model_directory.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "daemon/logger.h"
+#include "job/cluster_id_key.h"
 #include "job/json_reader.h"
 #include "job/toml_document.h"
 #include "scheme/selection/model_id.h"
@@ -61,8 +63,6 @@ std::vector<std::string> read_seed_addresses(JsonReader& reader, const std::stri
     reader.refuse_value("seed_addresses", fmt::format("a list of at most {} strings, each {}",
                                                       kMaxNodeCount, kAddressExpectation));
   }
-  // A node without seeds founds a cluster at once, which only a new local cluster may do.
-  if (addresses.empty() && !own_address.starts_with("127.0.0.1:")) addresses.push_back(own_address);
   return addresses;
 }
 
@@ -106,6 +106,10 @@ void read_paths(JsonReader& reader, const std::filesystem::path& directory, Daem
   const auto read_path = [&](const std::string& key, const std::optional<std::string>& fallback) {
     const std::string path = reader.get_text(key, kMaxPathLength, fallback);
     if (path.empty() && reader.get_value(key) != nullptr) reader.refuse_value(key, "a path");
+    std::error_code ignored_error;
+    if (is_unexpanded_path(path) && !std::filesystem::exists(directory / path, ignored_error)) {
+      reader.refuse_value(key, "a path without ~ or $VARIABLE, which are not expanded");
+    }
     return directory / path;
   };
   config.data_directory = read_path("data_directory", std::nullopt);
@@ -121,6 +125,10 @@ void read_paths(JsonReader& reader, const std::filesystem::path& directory, Daem
 
 }  // namespace
 
+bool is_unexpanded_path(const std::string& path) {
+  return std::regex_search(path, std::regex(R"(^~|\$[A-Za-z_{(])"));
+}
+
 Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::filesystem::path& path) {
   const auto document = parse_toml(text, path);
   RETURN_IF_ERROR(document);
@@ -128,9 +136,11 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
   DaemonConfig config;
   config.node.name = read_name(reader, "name");
   config.node.failure_domain = read_name(reader, "failure_domain");
+  config.node.cluster_id = read_cluster_id(reader);
   read_addresses(reader, config);
   // A model may change its worker's working directory, so every path is made absolute.
   read_paths(reader, std::filesystem::absolute(path).parent_path(), config);
+  config.config_file = std::filesystem::absolute(path);
   config.member_file = std::filesystem::absolute(path) += ".members";
   config.mount_file = std::filesystem::absolute(path) += ".mount";
   config.node.solve_slot_count = static_cast<int>(reader.get_integer("solve_slots", 1, 1024, 1));

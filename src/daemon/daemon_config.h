@@ -12,9 +12,10 @@
 namespace parareal {
 
 struct DaemonConfig {
-  NodeConfig node;  // Without `models` and `random_seed`.
+  NodeConfig node;  // Without `models` and `random_seed`. `cluster_id` is 0 if the key is absent.
   Address listen_address;
   Address api_listen_address;
+  std::filesystem::path config_file;
   std::filesystem::path data_directory;
   std::filesystem::path model_directory;
   std::filesystem::path bundle_cache_directory;
@@ -33,5 +34,8 @@ struct DaemonConfig {
 // `text` is the content of the file at `path`, to whose directory its paths are relative.
 Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::filesystem::path& path);
 Result<DaemonConfig> read_daemon_config(const std::filesystem::path& path);
+
+// Whether a shell would have replaced a leading ~ or a $VARIABLE in `path`.
+bool is_unexpanded_path(const std::string& path);
 
 }  // namespace parareal

@@ -15,7 +15,7 @@ Result<DaemonConfig> parse_lines(const std::string& lines) {
   return parse_daemon_config("data_directory = 'data'\n" + lines, "/etc/parareal/node.toml");
 }
 
-TEST(DaemonConfigTest, DefaultsFoundAClusterOnLoopback) {
+TEST(DaemonConfigTest, DefaultsListenOnLoopback) {
   const DaemonConfig config = *parse_lines("");
   EXPECT_EQ(format_address(config.listen_address), "127.0.0.1:7400");
   EXPECT_THAT(config.node.seed_addresses, ElementsAre(config.node.address));

@@ -19,22 +19,22 @@ constexpr std::string_view kVersion3Prefix = "parareal-members/3:";
 
 std::string format_header(const MemberList& member_list) {
   const std::string addresses = fmt::to_string(fmt::join(member_list.addresses, "\n"));
-  if (member_list.cluster_disk_ids.empty()) {
+  if (member_list.cluster_ids.empty()) {
     return "parareal-members/2:" + format_hex(compute_digest(addresses));
   }
-  const std::string disk_ids = fmt::format("{:x}:", fmt::join(member_list.cluster_disk_ids, ","));
-  return fmt::format("{}{}{}", kVersion3Prefix, disk_ids,
-                     format_hex(compute_digest(disk_ids + addresses)));
+  const std::string cluster_ids = fmt::format("{:x}:", fmt::join(member_list.cluster_ids, ","));
+  return fmt::format("{}{}{}", kVersion3Prefix, cluster_ids,
+                     format_hex(compute_digest(cluster_ids + addresses)));
 }
 
-std::vector<uint64_t> parse_disk_ids(const std::string& header) {
-  std::vector<uint64_t> disk_ids;
-  if (!header.starts_with(kVersion3Prefix)) return disk_ids;
+std::vector<uint64_t> parse_cluster_ids(const std::string& header) {
+  std::vector<uint64_t> cluster_ids;
+  if (!header.starts_with(kVersion3Prefix)) return cluster_ids;
   std::istringstream stream(header.substr(kVersion3Prefix.size()));
   for (char separator = ','; stream && separator == ',';) {
-    stream >> std::hex >> disk_ids.emplace_back() >> separator;
+    stream >> std::hex >> cluster_ids.emplace_back() >> separator;
   }
-  return disk_ids;
+  return cluster_ids;
 }
 
 }  // namespace
@@ -47,7 +47,7 @@ Result<MemberList> read_member_file(const std::filesystem::path& path) {
   std::string header;
   stream >> header;
   const MemberList member_list{{std::istream_iterator<std::string>(stream), {}},
-                               parse_disk_ids(header)};
+                               parse_cluster_ids(header)};
   if (header == kVersion1Header || header == format_header(member_list)) return member_list;
   return make_error(ErrorCode::kDataLoss,
                     "{} is damaged or of a later version: it starts with {:?}; expected {:?}",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/gossip/cluster_identity.h"
 #include "simulator/client_requests.h"
 #include "simulator/message_format.h"
 
@@ -9,6 +10,7 @@ namespace parareal::simulator {
 namespace {
 
 constexpr int kSeedNodeCount = 3;
+constexpr ClusterId kClusterId = 1;
 // In heartbeat intervals.
 constexpr int kClientTimeout = 12;
 constexpr int kRetryTimeout = 300;
@@ -40,6 +42,7 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   config.address = config.name;
   config.api_url = "http://" + config.name;
   config.failure_domain = options.failure_domain.empty() ? config.name : options.failure_domain;
+  config.cluster_id = kClusterId;
   config.seed_addresses = {options.seed_address};
   config.solve_slot_count = options.solve_slot_count;
   config.models = model_ids_;
@@ -51,6 +54,11 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
       added.add_seed_address(node.get_config().address);
       node.add_seed_address(config.address);
     }
+  }
+  if (nodes_.size() == 1) {
+    pb::ClusterIdentity identity;
+    identity.set_id(kClusterId);
+    added.get_disk().restore_image({make_founding_rows(identity), {}});
   }
   added.start();
   return added;

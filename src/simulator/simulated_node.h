@@ -97,6 +97,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   int get_index() const { return index_; }
   const NodeConfig& get_config() const { return config_; }
   const std::string& get_name() const { return config_.name; }
+  void set_cluster_id(uint64_t cluster_id) { config_.cluster_id = cluster_id; }
   SimulatedDisk& get_disk() { return disk_; }
   MachineFaults& get_faults() { return faults_; }
   void set_worker_defect(WorkerDefect defect) { worker_defect_ = defect; }

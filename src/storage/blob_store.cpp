@@ -1,6 +1,7 @@
 #include "storage/blob_store.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -51,10 +52,27 @@ Result<void> BlobStore::scan_directory() try {
   return Error{ErrorCode::kIo, exception.what()};
 }
 
+// The parent is not created: its metadata is gone too, or its file system is not mounted.
+bool BlobStore::restore_deleted_directory() {
+  struct stat status{};
+  if (fstat(directory_file_.get(), &status) == 0 && status.st_nlink > 0 &&
+      access(directory_.c_str(), F_OK) == 0) {
+    return true;
+  }
+  may_have_missing_files_ = true;
+  // No blob may enter the new directory before sync_directory covers it.
+  const std::lock_guard file_lock(file_mutex_);
+  if (mkdir(directory_.c_str(), 0777) != 0 && errno != EEXIST) return false;
+  const auto file = open_file(directory_, O_RDONLY | O_DIRECTORY);
+  return file && sync_path(directory_.parent_path()) &&
+         dup3(file->get(), directory_file_.get(), O_CLOEXEC) >= 0;
+}
+
 void BlobStore::measure_free_space() {
-  // A directory that was deleted, or in which no blob can be written, has no space either.
+  // A directory that is missing, or in which no blob can be written, has no space either.
   struct statvfs status{};
-  const bool has_directory = statvfs(directory_.c_str(), &status) == 0;
+  const bool has_directory =
+      restore_deleted_directory() && statvfs(directory_.c_str(), &status) == 0;
   if (!has_directory) may_have_missing_files_ = true;
   const bool is_writable = has_directory && (status.f_flag & ST_RDONLY) == 0;
   const int64_t free_bytes =

@@ -109,6 +109,8 @@ class BlobStore {
 
   std::filesystem::path get_path(const Digest& digest) const;
   Result<void> scan_directory();
+  // Returns whether the directory exists, and is the one that sync_directory fsyncs.
+  bool restore_deleted_directory();
   void measure_free_space();
   // Renames the file to its digest, or unlinks it on failure.
   Result<void> install_file(const BlobFile& temporary_file, bool must_sync);

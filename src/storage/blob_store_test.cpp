@@ -148,11 +148,17 @@ TEST_F(BlobStoreTest, BlobThatWouldUseTheSpaceOfMetadataIsRefused) {
   EXPECT_EQ(store->get_free_bytes(), 0);
 }
 
-TEST_F(BlobStoreTest, DeletedDirectoryHasNoFreeSpace) {
-  ASSERT_GT(store->get_free_bytes(), 0);
-  std::filesystem::remove(directory.get_path());
-  store->collect_garbage();
-  EXPECT_EQ(store->get_free_bytes(), 0);
+TEST_F(BlobStoreTest, DeletedDirectoryIsCreatedAgainUnlessItsParentIsMissing) {
+  const std::filesystem::path path = directory.get_path() / "data/blobs";
+  const auto nested_store = *BlobStore::open(path, 0, [](const Digest&, const Error&) {});
+  std::filesystem::remove(path);
+  nested_store->collect_garbage();
+  EXPECT_TRUE(std::filesystem::is_directory(path));
+  EXPECT_GT(nested_store->get_free_bytes(), 0);
+
+  std::filesystem::remove_all(path.parent_path());
+  nested_store->collect_garbage();
+  EXPECT_EQ(nested_store->get_free_bytes(), 0);
 }
 
 TEST_F(BlobStoreTest, FullDiskLeavesNoFile) {

@@ -10,6 +10,8 @@
 namespace parareal {
 namespace {
 
+constexpr const char* kLockFileName = "lock";
+
 // Whoever created the directory, such as mkdir(1) or a node that was killed, may not have fsynced
 // its entry, and a power loss would then take every file below it.
 Result<void> sync_ancestors(const std::filesystem::path& directory) {
@@ -33,7 +35,7 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& director
   constexpr std::chrono::milliseconds kPollInterval{20};
   RETURN_IF_ERROR(create_directories_durably(directory));
   RETURN_IF_ERROR(sync_ancestors(directory));
-  const std::filesystem::path path = directory / "lock";
+  const std::filesystem::path path = directory / kLockFileName;
   auto file = open_file(path, O_RDWR | O_CREAT);
   RETURN_IF_ERROR(file);
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -46,6 +48,11 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& director
     std::this_thread::sleep_for(kPollInterval);
   }
   return file;
+}
+
+bool is_data_directory_locked(const std::filesystem::path& directory) {
+  const Result<FileDescriptor> file = open_file(directory / kLockFileName, O_RDONLY);
+  return file && flock(file->get(), LOCK_SH | LOCK_NB) != 0;
 }
 
 }  // namespace parareal

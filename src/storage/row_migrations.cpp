@@ -2,6 +2,8 @@
 
 #include <initializer_list>
 
+#include "protocol/gossip/cluster_identity.h"
+
 namespace parareal {
 namespace {
 
@@ -10,8 +12,27 @@ struct RowMigration {
   void (*convert_rows)(MetadataValues& values);
 };
 
+// Format 4 identified a cluster by a set of disk IDs, which for one that it founded has a single
+// element. Earlier formats have only the disk IDs of the roster, of which a node that was down may
+// lack the latest. The aliases let such a node find the others' ID.
+void assign_cluster_id(MetadataValues& values) {
+  StoredState state{std::move(values), {}};
+  pb::ClusterIdentity identity = load_cluster_identity(state);
+  std::vector<ClusterId> disk_ids;
+  if (identity.alias_ids().empty() && has_cluster_rows(state.metadata)) {
+    for (const auto& member : load_messages<pb::Member>(state, kMemberKeyPrefix)) {
+      std::ranges::copy(member.known_disk_ids(), std::back_inserter(disk_ids));
+    }
+  }
+  add_cluster_ids(identity, disk_ids);
+  values = std::move(state.metadata);
+  if (identity.id() != 0) values[kClusterKey] = identity.SerializeAsString();
+}
+
 // Applied in this order.
-constexpr std::initializer_list<RowMigration> kRowMigrations = {};
+constexpr std::initializer_list<RowMigration> kRowMigrations = {
+    {5, assign_cluster_id},
+};
 
 }  // namespace
 

@@ -145,7 +145,7 @@ def test_two_wiped_seeds_neither_deny_nor_recreate_a_run(start_cluster, make_job
     (first.parent / "node.toml.members").unlink(missing_ok=True)
     cluster.start_node(0)
     cluster.start_node(1)
-    wait_until(lambda: "waiting for 3 seeds" in cluster.read_log(0))
+    wait_until(lambda: "waiting for a member" in cluster.read_log(0))
     client = cluster.make_client(0)
     client.run("status", run_id, "--retry-timeout", 1, exit_code=3)
     other_job = make_job(tolerance=0)

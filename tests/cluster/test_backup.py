@@ -6,16 +6,17 @@ import re
 import shutil
 import subprocess
 
-import pytest
 from support.harness import BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S
-from support.scenarios import HEARTBEAT_OPTIONS, complete_on_node
+from support.scenarios import HEARTBEAT_OPTIONS, TINY_JOB, complete_on_node
 
 # Executes each remote command locally, on the node's data directory.
 MOCKS = """
 hosts="node-0 node-1 node-2"
 ssh() {
   local data_directory=$CLUSTER/$1/data
+  local config=$CLUSTER/$1/node.toml
   shift
+  set -- "${@/\\/etc\\/parareal\\/parareald.toml/$config}"
   case $* in
     "sudo systemctl stop parareald") parareal cluster down --directory "$CLUSTER" ;;
     "sudo systemctl start parareald") parareal cluster up --directory "$CLUSTER" ;;
@@ -46,11 +47,18 @@ def read_runbook_scripts(heading):
     return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
 
 
+def read_recovery_script() -> str:
+    (script,) = read_runbook_scripts("Recovering a cluster")
+    return script
+
+
 def run_runbook_script(cluster, working_directory, script):
     variables = {
         "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
         "CLUSTER": str(cluster.directory),
     }
+    if not (working_directory / "cluster").exists():
+        (working_directory / "cluster").symlink_to(cluster.directory)
     command = ["bash", "-euc", MOCKS + script]
     subprocess.run(
         command, cwd=working_directory, env=os.environ | variables, check=True, timeout=TIMEOUT_S
@@ -71,6 +79,9 @@ def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
         run_script(backup_script)  # It must not overwrite the first backup.
         assert b"lost+found" not in (tmp_path / "backup/node-0.tar").read_bytes()
         run_script("".join(restore_scripts))
+        assert cluster.start_node(1).wait(TIMEOUT_S) == 3
+        assert "parareal cluster recover" in cluster.read_log(1).splitlines()[-1]
+        run_script(read_recovery_script())
     finally:
         recovery_directory.rmdir()
         for path in tmp_path.glob("*/*.tar"):
@@ -89,37 +100,23 @@ def test_documented_restore_works_on_a_reinstalled_host(start_cluster, tmp_path)
     cluster.stop_nodes()
     for index in range(3):
         shutil.rmtree(cluster.get_data_directory(index))
-    run_runbook_script(cluster, tmp_path, "".join(restore_scripts))
+    run_runbook_script(cluster, tmp_path, "".join(restore_scripts) + read_recovery_script())
     assert cluster.read_json("verify", run_id, "--serial")["verified"]
 
 
-@pytest.mark.parametrize("retired_index", [0, 2], ids=["retired_first", "retired_last"])
-def test_documented_recovery_serves_a_retired_directory_and_keeps_later_runs(
-    start_cluster, tmp_path, retired_index
-):
-    definition, recovery_script, return_script = read_runbook_scripts("Reading retired directories")
+def test_merge_of_the_replaced_directories_keeps_restored_and_later_runs(start_cluster, tmp_path):
+    backup_script, restore_script = read_runbook_scripts("Backup and restore")
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    archive_directory = tmp_path / "archives"
-    (archive_directory / "retired").mkdir(parents=True)
-    cluster.exit_stack.callback(shutil.rmtree, archive_directory)
-
-    def run_script(script):
-        # An operator's shell continues after a failed command.
-        run_runbook_script(cluster, archive_directory, "set +e\n" + definition + script)
-
-    run_id = complete_on_node(cluster, retired_index)
-    for index in range(3):
-        cluster.kill_node(index)
-        cluster.get_data_directory(index).rename(archive_directory / f"node-{index}")
-        cluster.start_nodes()
-        later_id = complete_on_node(cluster, index, request_id=f"later-{index}")
-    cluster.run("delete", run_id)  # Now only the retired directories hold it.
-    name = f"node-{retired_index}"
-    run_script(f"tar -C {name} -c . > retired/{name}.tar")
-    run_script(recovery_script)
-    cluster.wait_for_state(run_id, "complete")
-    assert cluster.read_json("verify", run_id)["verified"]
-    with pytest.raises(subprocess.CalledProcessError):
-        run_script(recovery_script)  # It must not overwrite the only copy of the later runs.
-    run_script(return_script)
-    assert cluster.read_json("verify", later_id)["verified"]
+    cluster.exit_stack.callback(shutil.rmtree, tmp_path)
+    deleted_id = complete_on_node(cluster, 0)
+    run_runbook_script(cluster, tmp_path, backup_script)
+    cluster.run("delete", deleted_id)
+    later_id = complete_on_node(cluster, 0, TINY_JOB | {"steps": 44}, request_id="later")
+    run_runbook_script(cluster, tmp_path, restore_script + read_recovery_script())
+    cluster.stop_nodes()
+    for path in tmp_path.glob("replaced.*/*.tar"):
+        shutil.unpack_archive(path, tmp_path / path.stem)
+    cluster.recover("--merge", *tmp_path.glob("node-*"))
+    cluster.start_nodes()
+    for run_id in (deleted_id, later_id):
+        assert cluster.read_json("verify", run_id, "--serial")["verified"]

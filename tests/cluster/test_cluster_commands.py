@@ -126,12 +126,15 @@ def test_removed_nodes_are_not_reported_as_ready(start_cluster):
     assert [node["ready"] for node in cluster.start_nodes()["nodes"]] == 3 * [True] + 2 * [False]
 
 
-def test_up_restores_the_seeds_after_an_interrupted_founding(start_cluster):
+def test_up_completes_an_interrupted_founding(start_cluster):
     cluster = start_cluster(3)
-    expected_config = cluster.read_node_config(0)
-    cluster.configure_node(0, seed_addresses=[])
+    cluster.stop_nodes()
+    for index in range(3):
+        shutil.rmtree(cluster.get_data_directory(index))
+    cluster.configure_node(0, cluster_id="0123456789abcdef")
     cluster.start_nodes()
-    assert cluster.read_node_config(0) == expected_config
+    cluster_ids = {cluster.read_node_config(index)["cluster_id"] for index in range(3)}
+    assert cluster_ids == {cluster.read_json("cluster", "status")["cluster_id"]}
 
 
 def test_refused_up_of_a_copy_adds_no_node(start_cluster, tmp_path):

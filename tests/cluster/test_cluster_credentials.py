@@ -29,6 +29,7 @@ class HostCluster(Client):
         options = ["--port", reserve_port(stack), "--api-port", reserve_port(stack)]
         options += ["--directory", directory, "--data-directory", "data", "--listen-on-host"]
         document = Client().read_json("cluster", "init", *HOSTS, *options)
+        Client().run("cluster", "create", "--directory", directory)
         super().__init__(document["client_config"])
         self.directory = directory
         self.nodes = document["nodes"]

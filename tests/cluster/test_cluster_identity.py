@@ -14,7 +14,9 @@ from support.scenarios import (
     send_until_acknowledged,
 )
 
-CONFLICT_TEXT = "data directories of different clusters"
+CONFLICT_TEXT = "different clusters"
+WAITING_TEXT = "waiting for a member of cluster_id="
+EXIT_TIMEOUT_S = 30
 
 
 def delete_metadata_rows(cluster, node_index, *keys):
@@ -32,6 +34,11 @@ def wait_for_log_without_joining(cluster, node_index, text):
     wait_until(is_logged)
 
 
+def assert_start_is_refused(cluster: Cluster, node_index: int, text: str = CONFLICT_TEXT) -> None:
+    assert cluster.start_node(node_index).wait(EXIT_TIMEOUT_S) == 3
+    assert text in cluster.read_log(node_index).splitlines()[-1]
+
+
 def test_data_directory_of_another_cluster_deletes_no_run(start_cluster):
     trial, production = (start_cluster(count, *HEARTBEAT_OPTIONS) for count in (4, 4))
     run_id = complete_on_node(trial, 3)
@@ -41,11 +48,9 @@ def test_data_directory_of_another_cluster_deletes_no_run(start_cluster):
     assert complete_on_node(production, 0) == run_id
     production.kill_node(3)
     faults.restore_disk(production, 3, trial.get_data_directory(3))
-    production.start_node(3)
-    wait_until(lambda: CONFLICT_TEXT in str(production.send_request(3, "GET", "/v1/cluster")))
+    assert_start_is_refused(production, 3)
     for index in range(3):
         production.wait_for_state(run_id, "complete", node_index=index)
-    assert production.send_request(3, "GET", f"/v1/runs/{run_id}").status == 503
     assert other_id not in production.run("list").stdout
 
 
@@ -61,11 +66,9 @@ def test_intact_disk_is_not_retired_after_start_with_empty_directories(start_clu
         cluster.kill_node(index)
         faults.wipe_disk(cluster, index)
         cluster.configure_node(index, data_directory="data")
-        cluster.start_node(index)
-        if index < 2:
-            wait_until(lambda index=index: CONFLICT_TEXT in cluster.read_log(index))
-            wait_until(lambda: CONFLICT_TEXT in str(cluster.get_status(run_id, 2)))
-    cluster.wait_until_connected()
+        assert_start_is_refused(cluster, index)
+    cluster.recover()
+    cluster.start_nodes()
     assert cluster.read_json("verify", run_id)["verified"]
 
 
@@ -89,31 +92,24 @@ def test_backup_starts_only_while_its_original_is_stopped(start_cluster, tmp_pat
     assert backup.read_json("verify", run_id)["verified"]
 
 
-def test_reinstalled_first_seed_waits_for_the_other_seeds(start_cluster):
+@pytest.mark.parametrize(("seed_count", "reinstalled_count"), [(3, 3), (3, 2), (1, 1)])
+def test_reinstalled_seeds_found_no_second_cluster(start_cluster, seed_count, reinstalled_count):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0)
     cluster.stop_nodes()
-    (cluster.get_node_directory(0) / "node.toml.members").unlink()
-    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
-    for index in (0, 1):
+    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:seed_count]
+    for index in range(reinstalled_count):
+        for path in cluster.get_node_directory(index).glob("node.toml.*"):
+            path.unlink()
         cluster.configure_node(index, seed_addresses=seed_addresses)
         faults.wipe_disk(cluster, index)
         cluster.start_node(index)
-    wait_until(lambda: cluster.read_log(0).count("waiting for 1 seeds") >= 2)
-    assert cluster.send_request(0, "GET", f"/v1/runs/{run_id}").status == 503
-    cluster.start_nodes()
-    cluster.wait_for_state(run_id, "complete")
 
+    def has_answered():
+        return cluster.send_request(0, "GET", f"/v1/runs/{run_id}").status not in (0, 503)
 
-def test_reinstalled_only_seed_rejoins_its_cluster(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    run_id = complete_on_node(cluster, 0)
-    cluster.stop_nodes()
-    (cluster.get_node_directory(0) / "node.toml.members").unlink()
-    cluster.configure_node(0, seed_addresses=cluster.read_node_config(0)["seed_addresses"][:1])
-    faults.wipe_disk(cluster, 0)
-    cluster.start_node(0)
-    cluster.wait_until_connected([0])
+    wait_until(lambda: has_answered() or cluster.read_log(0).count(WAITING_TEXT) >= 3)
+    assert not has_answered()
     cluster.start_nodes()
     cluster.wait_for_state(run_id, "complete")
 
@@ -171,6 +167,7 @@ def test_foreign_seed_admits_no_node_with_an_empty_disk(start_cluster):
     run_id = complete_on_node(production, 0)
     kill_nodes(production, 0, 3)
     faults.restore_disk(production, 0, trial.get_data_directory(0))
+    production.configure_node(0, cluster_id=trial.read_node_config(0)["cluster_id"])
     production.start_node(0)
     wait_until(lambda: CONFLICT_TEXT in production.read_log(0))
     faults.wipe_disk(production, 3)
@@ -179,7 +176,8 @@ def test_foreign_seed_admits_no_node_with_an_empty_disk(start_cluster):
     production.wait_for_state(run_id, "complete", node_index=3)
 
 
-def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
+@pytest.mark.parametrize("has_id_file", [True, False])
+def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster, has_id_file):
     trial, production = (start_cluster(4, *HEARTBEAT_OPTIONS) for _ in range(2))
     run_id = complete_on_node(trial, 3)
     trial.make_client(3).run("delete", run_id)
@@ -189,8 +187,9 @@ def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
     assert complete_on_node(production, 0) == run_id
     production.kill_node(3)
     faults.restore_disk(production, 3, trial.get_data_directory(3))
-    production.start_node(3)
-    wait_for_log_without_joining(production, 3, CONFLICT_TEXT)
+    if not has_id_file:
+        (production.get_data_directory(3) / "cluster_id").unlink()
+    assert_start_is_refused(production, 3, CONFLICT_TEXT if has_id_file else "lost its cluster ID")
     for index in range(3):
         production.wait_for_state(run_id, "complete", node_index=index)
 
@@ -198,53 +197,49 @@ def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
 @pytest.mark.parametrize("damaged_indexes", [[0], [2], [0, 1, 2]], ids=str)
 def test_disks_without_their_cluster_row_rejoin_their_cluster(start_cluster, damaged_indexes):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    faults.replace_disks(cluster, 0)  # Only member/node-0 still has the founder's disk ID.
+    faults.replace_disks(cluster, 0)
     run_id = complete_on_node(cluster, 0)
     cluster.stop_nodes()
     for index in damaged_indexes:
         delete_metadata_rows(cluster, index, "cluster", "member/node-0")
+    if len(damaged_indexes) == 3:
+        cluster.recover()
     cluster.start_nodes()
     assert cluster.read_json("verify", run_id)["verified"]
 
 
-def test_empty_node_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster):
+@pytest.mark.parametrize("is_new_host", [False, True])
+def test_empty_node_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster, is_new_host):
     trial, production = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
     complete_on_node(trial, 0, request_id="trial")
     run_id = complete_on_node(production, 0)
     trial.stop_nodes()
     production.stop_nodes()
     faults.restore_disk(production, 0, trial.get_data_directory(0))
+    production.configure_node(0, cluster_id=trial.read_node_config(0)["cluster_id"])
     faults.wipe_disk(production, 2)
+    if is_new_host:
+        (production.get_node_directory(2) / "node.toml.members").unlink()
     for index in (0, 2):
         production.start_node(index)
-    wait_for_log_without_joining(production, 2, "waiting for 1 former members")
+    wait_for_log_without_joining(production, 2, WAITING_TEXT)
+    wait_until(lambda: CONFLICT_TEXT in str(production.send_request(2, "GET", "/v1/cluster")))
     production.start_node(1)
+    production.configure_node(0, cluster_id=production.read_node_config(1)["cluster_id"])
     faults.replace_disks(production, 0)
     production.wait_for_state(run_id, "complete", node_index=2)
 
 
-def test_member_list_of_any_seed_prevents_a_second_founding(start_cluster):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    run_id = complete_on_node(cluster, 0)
-    cluster.stop_nodes()
-    for index in (0, 1):
-        (cluster.get_node_directory(index) / "node.toml.members").unlink(missing_ok=True)
-    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
-    for index in (0, 1, 2):
-        cluster.configure_node(index, seed_addresses=seed_addresses)
-        faults.wipe_disk(cluster, index)
-        cluster.start_node(index)
-    wait_for_log_without_joining(cluster, 0, "waiting for the former members of the seed")
-    cluster.start_nodes()
-    cluster.wait_for_state(run_id, "complete")
-
-
-def test_empty_node_joins_the_cluster_of_its_new_seeds(start_cluster):
+def test_empty_node_joins_another_cluster_only_with_its_id(start_cluster):
     source, target = (start_cluster(count, *HEARTBEAT_OPTIONS) for count in (3, 2))
     source.stop_nodes()
     faults.wipe_disk(source, 2)
     for name in ("cluster.crt", "cluster.key"):
         shutil.copy(target.directory / name, source.directory)
     source.configure_node(2, seed_addresses=target.read_node_config(0)["seed_addresses"])
+    source.start_node(2)
+    wait_for_log_without_joining(source, 2, CONFLICT_TEXT)
+    source.kill_node(2)
+    source.configure_node(2, cluster_id=target.read_node_config(0)["cluster_id"])
     source.start_node(2)
     wait_until(lambda: len(target.read_json("cluster", "status")["nodes"]) == 3)

@@ -74,5 +74,9 @@ def test_copies_of_a_deleted_directory_are_restored_without_a_client(cluster):
     _, digests = complete_run(cluster, slice_count=800)
     blob_directory = cluster.get_data_directory(2) / "blobs"
     shutil.rmtree(blob_directory.rename(blob_directory.with_name("deleted")))
-    paths = [get_blob_path(cluster, index, digest) for index in (0, 1) for digest in digests]
-    wait_until(lambda: all(path.exists() for path in paths))
+
+    def count_copies(digest: str) -> int:
+        return sum((directory / digest).exists() for directory in blob_directories)
+
+    blob_directories = [cluster.get_data_directory(index) / "blobs" for index in range(3)]
+    wait_until(lambda: min(map(count_copies, digests)) >= 2)

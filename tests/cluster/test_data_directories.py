@@ -53,17 +53,12 @@ int fsync(int descriptor) {
 """
 
 
-@pytest.mark.parametrize("is_same_node_running", [True, False])
-def test_backup_that_is_started_by_hand_does_not_join_its_original(
-    start_cluster, is_same_node_running
-):
+def test_backup_that_is_started_by_hand_does_not_join_its_original(start_cluster):
     original, backup = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
     run_id = complete_on_node(original, 0)
     copy_cluster(original, backup)
     original.start_nodes()
     original.run("delete", run_id)
-    if not is_same_node_running:
-        original.kill_node(0)
     for _ in range(2):
         assert backup.start_node(0).wait(EXIT_TIMEOUT_S) == 3
         assert "a copy" in backup.read_log(0).splitlines()[-1]
@@ -72,18 +67,25 @@ def test_backup_that_is_started_by_hand_does_not_join_its_original(
     assert backup.read_json("verify", run_id)["verified"]
 
 
-def test_backup_of_an_absent_node_does_not_join_the_original_cluster(start_cluster):
+@pytest.mark.parametrize("original_indexes", [[0, 1], [1, 2], [2]], ids=str)
+def test_recovered_backup_does_not_join_its_original(start_cluster, original_indexes):
+    """Each side runs exactly the nodes that the other one lacks."""
     original, backup = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
     run_id = complete_on_node(original, 0)
     copy_cluster(original, backup)
-    for index in (0, 1):
-        original.start_node(index)
-    original.wait_until_connected([0, 1])
-    assert backup.start_node(2).wait(EXIT_TIMEOUT_S) == 3
-    assert "a copy" in backup.read_log(2).splitlines()[-1]
+    backup.recover()
+    original.start_nodes()
+    original.make_client(2).run("delete", run_id)
+    later_id = complete_on_node(original, 2, request_id="later")  # Its commit has the deletion.
     original.stop_nodes()
+    seed_addresses = original.read_node_config(0)["seed_addresses"]
+    for index in range(3):
+        backup.configure_node(index, seed_addresses=seed_addresses)
+        (original if index in original_indexes else backup).start_node(index)
+    wait_until(lambda: "different clusters" in original.read_log(original_indexes[0]))
     backup.start_nodes()
     assert backup.read_json("verify", run_id)["verified"]
+    assert later_id not in backup.run("list").stdout
 
 
 def test_node_rejoins_at_another_address(start_cluster):
@@ -235,8 +237,7 @@ def test_retired_directories_keep_the_last_copies_of_a_record(start_cluster):
     processes = [cluster.start_node(index) for index in holder_indexes]
     assert {process.wait(EXIT_TIMEOUT_S) for process in processes} == {3}
     cluster.stop_nodes()
-    for index in set(range(node_count)) - set(holder_indexes):
-        faults.wipe_disk(cluster, index)
+    cluster.recover()
     cluster.start_nodes()
     assert cluster.read_json("verify", run_id)["verified"]
 

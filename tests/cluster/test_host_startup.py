@@ -13,6 +13,7 @@ def test_listen_on_host_accepts_host_name(client, tmp_path):
         options = ["--port", reserve_port(stack), "--api-port", reserve_port(stack)]
     options += ["--directory", tmp_path, "--data-directory", "data", "--listen-on-host"]
     client.run("cluster", "init", *options, "localhost")
+    client.run("cluster", "create", "--directory", tmp_path)
     with start_daemon(tmp_path / "hosts/localhost/parareald.toml"):
         assert "alive" in Client(tmp_path / "client.toml").run("cluster", "status").stdout
 

@@ -253,6 +253,10 @@ class Cluster(Client):
     def stop_nodes(self):
         self.run("cluster", "down", "--directory", self.directory)
 
+    def recover(self, *options: object) -> Any:
+        """Runs `cluster recover` on the stopped nodes, and returns its report."""
+        return self.read_json("cluster", "recover", "--directory", self.directory, *options)
+
     def get_token(self):
         return (self.directory / "token").read_text().strip()
 

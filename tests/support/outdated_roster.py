@@ -1,6 +1,9 @@
 """A cluster that grows while one of its nodes is partitioned."""
 
+import re
+
 from support import faults
+from support.harness import format_toml
 
 
 def grow_without_first_node(cluster):
@@ -11,8 +14,12 @@ def grow_without_first_node(cluster):
     indexes = range(len(cluster.nodes))
     for index in indexes:
         faults.wipe_disk(cluster, index)
-        (cluster.get_node_directory(index) / "node.toml.members").unlink(missing_ok=True)
-        cluster.configure_node(index, seed_addresses=seed_addresses)
+        config = cluster.read_node_config(index) | {"seed_addresses": seed_addresses}
+        del config["cluster_id"]
+        (cluster.get_node_directory(index) / "node.toml").write_text(format_toml(config))
+    cluster.config_path.write_text(re.sub("cluster_id = .*", "", cluster.config_path.read_text()))
+    config_paths = sorted(cluster.directory.glob("*/node.toml"))
+    cluster.run("cluster", "create", *config_paths, "--directory", cluster.directory)
     for index in indexes[:3]:
         cluster.start_node(index)
     cluster.wait_until_connected(indexes[:3])

@@ -8,7 +8,6 @@ import sqlite3
 import pytest
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
 from support import faults
-from support.harness import wait_until
 
 
 def read_version_and_checksum(directory):
@@ -41,17 +40,40 @@ def test_directories_of_two_earlier_clusters_do_not_merge(tmp_path):
     with start_stored_cluster(tmp_path) as cluster, cluster.exit_stack:
 
         def restart_with_directory(source_directory):
-            cluster.kill_node(2)
             shutil.rmtree(data_directory)
             source_directory.rename(data_directory)
-            cluster.start_node(2)
+            return cluster.start_node(2)
 
-        restart_with_directory(tmp_path / "other/cluster/node-2/data")
-        wait_until(
-            lambda: "different clusters" in str(cluster.send_request(2, "GET", "/v1/cluster"))
-        )
+        cluster.kill_node(2)
+        assert restart_with_directory(tmp_path / "other/cluster/node-2/data").wait(30) == 3
+        assert "different clusters" in cluster.read_log(2)
         restart_with_directory(own_directory)
         cluster.wait_until_connected()
+
+
+@pytest.mark.parametrize("release", ["0dc9f34", "906f353"])
+def test_upgrade_stores_one_cluster_id_although_a_data_directory_is_gone(release, tmp_path):
+    extract_archive(RELEASE_DIRECTORY / f"{release}.tar.xz", tmp_path)
+    shutil.rmtree(tmp_path / "cluster/node-0/data")
+    with start_stored_cluster(tmp_path) as cluster:
+        cluster_id = cluster.read_json("cluster", "status")["cluster_id"]
+        assert {cluster.read_node_config(index)["cluster_id"] for index in range(3)} == {cluster_id}
+        assert cluster_id in cluster.config_path.read_text()
+
+
+def test_nodes_that_were_upgraded_with_different_rosters_agree_on_the_cluster_id(tmp_path):
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    for index in range(3):  # One of them then lacks the lowest disk ID.
+        path = tmp_path / f"cluster/node-{index}/data/metadata.sqlite"
+        key = f"member/node-{(index + 1) % 3}".encode()
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            assert database.execute("DELETE FROM metadata WHERE key = ?", [key]).rowcount
+    with start_stored_cluster(tmp_path) as cluster:
+        assert len({cluster.read_node_config(index)["cluster_id"] for index in range(3)}) == 2
+        for index in range(3):
+            faults.replace_disks(cluster, index)
+        views = [cluster.send_request(index, "GET", "/v1/cluster").body for index in range(3)]
+        assert len({view["cluster_id"] for view in views}) == 1
 
 
 def test_node_with_full_disk_is_upgraded(tmp_path):

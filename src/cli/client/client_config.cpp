@@ -2,6 +2,7 @@
 
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
+#include "job/cluster_id_key.h"
 #include "job/json_reader.h"
 #include "transport/credentials.h"
 
@@ -35,6 +36,7 @@ Result<ClientConfig> read_client_config(const std::filesystem::path& path) {
   ClientConfig config{.api_urls = read_api_urls(reader), .credentials = {}};
   const std::string token_file = reader.get_text("token_file", kMaxPathSizeBytes);
   const std::string certificate_file = reader.get_text("certificate_file", kMaxPathSizeBytes, "");
+  config.credentials.cluster_id = read_cluster_id(reader);
   reader.refuse_unread_keys();
   if (const Result<void> result = reader.get_result(); !result) {
     return make_error(result.error().code, "{}: {}", path.string(), result.error().message);
@@ -53,10 +55,14 @@ Result<ClientConfig> read_client_config(const std::filesystem::path& path) {
 
 Result<void> write_client_config(const std::filesystem::path& directory,
                                  const std::vector<std::string>& api_urls) {
-  return replace_file(directory / kClientConfigFileName,
-                      format_toml({{"api_urls", api_urls},
-                                   {"token_file", kTokenFileName},
-                                   {"certificate_file", kCertificateFileName}}));
+  const std::filesystem::path path = directory / kClientConfigFileName;
+  nlohmann::json config{{"api_urls", api_urls},
+                        {"token_file", kTokenFileName},
+                        {"certificate_file", kCertificateFileName}};
+  if (const auto cluster_id = read_configured_cluster_id(path); cluster_id && *cluster_id != 0) {
+    config[kClusterIdKey] = format_cluster_id(*cluster_id);
+  }
+  return replace_file(path, format_toml(config));
 }
 
 }  // namespace parareal::cli

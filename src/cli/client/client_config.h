@@ -19,7 +19,8 @@ struct ClientConfig {
 
 Result<ClientConfig> read_client_config(const std::filesystem::path& path);
 
-// Writes kClientConfigFileName in `directory`, which holds the cluster's credentials.
+// Writes kClientConfigFileName in `directory`, which holds the cluster's credentials. An existing
+// file keeps only its cluster_id.
 Result<void> write_client_config(const std::filesystem::path& directory,
                                  const std::vector<std::string>& api_urls);
 

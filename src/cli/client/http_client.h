@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "common/cluster_id.h"
 #include "common/result.h"
 
 namespace parareal::cli {
@@ -14,6 +15,7 @@ struct HttpCredentials {
   std::string token;
   // The only certificate that is trusted. Host names are not checked. May be empty for plain HTTP.
   std::filesystem::path certificate_file;
+  ClusterId cluster_id = 0;  // Unless it is 0, the nodes of other clusters answer 503.
 };
 
 struct HttpRequest {

@@ -1,1 +1,1 @@
-parareal_add_component(cli_cluster DEPENDS parareal_bundle parareal_cli_client)
+parareal_add_component(cli_cluster DEPENDS parareal_bundle parareal_cli_client parareal_daemon)

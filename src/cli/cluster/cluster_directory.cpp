@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -12,6 +13,7 @@
 #include "cli/cluster/port_allocation.h"
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
+#include "storage/data_directory.h"
 #include "transport/credentials.h"
 
 namespace parareal::cli {
@@ -36,7 +38,8 @@ Result<std::vector<LocalNode>> read_manifest(const fs::path& directory) {
     std::vector<LocalNode> nodes;
     for (const nlohmann::json& node : manifest.at("nodes")) {
       const std::string name = node.at("name");
-      nodes.push_back({name, directory / name, node.at("port"), node.at("api_port")});
+      nodes.push_back({name, directory / name, node.at("port"), node.at("api_port"),
+                       node.value("is_excluded", false)});
     }
     return nodes;
   } catch (const nlohmann::json::exception&) {
@@ -55,6 +58,11 @@ std::set<int> list_assigned_ports(const ClusterRegistry& registry) {
 }
 
 }  // namespace
+
+// A node that was started by hand has no process ID file, but it locks its data directory.
+bool LocalNode::is_running() const {
+  return get_process().find_pid() || is_data_directory_locked(get_data_directory());
+}
 
 bool is_cluster_directory(const fs::path& path) { return fs::exists(path / kManifestFileName); }
 
@@ -78,70 +86,49 @@ Result<void> ClusterDirectory::extend(int node_count, const NodeSettings& settin
   for (int index = 0; index < std::ssize(nodes_); ++index) {
     if (fs::exists(nodes_[index].get_config_path())) continue;
     fs::create_directories(nodes_[index].directory);
-    RETURN_IF_ERROR(write_node_config(index, settings, /*is_founding=*/false));
+    RETURN_IF_ERROR(write_node_config(index, settings));
   }
   return write_api_urls();
 }
 
+std::vector<LocalNode> ClusterDirectory::list_included_nodes() const {
+  std::vector<LocalNode> nodes = nodes_;
+  std::erase_if(nodes, std::mem_fn(&LocalNode::is_excluded));
+  return nodes;
+}
+
+Result<void> ClusterDirectory::set_excluded_nodes(const std::set<std::string>& names) {
+  for (LocalNode& node : nodes_) node.is_excluded = names.contains(node.name);
+  RETURN_IF_ERROR(write_manifest());
+  return write_api_urls();
+}
+
 std::vector<std::string> ClusterDirectory::list_seed_addresses() const {
+  const std::vector<LocalNode> nodes = list_included_nodes();
   std::vector<std::string> seed_addresses;
-  for (size_t index = 0; index < std::min(kSeedCount, nodes_.size()); ++index) {
-    seed_addresses.push_back(nodes_[index].get_address());
+  for (size_t index = 0; index < std::min(kSeedCount, nodes.size()); ++index) {
+    seed_addresses.push_back(nodes[index].get_address());
   }
-  // The first nodes may have been removed and deleted. They must learn that from a later one, and
-  // not found a second cluster.
-  for (size_t index = nodes_.size();
+  // The first nodes may have been removed.
+  for (size_t index = nodes.size();
        index-- > kSeedCount && seed_addresses.size() < 2 * kSeedCount;) {
-    if (fs::exists(nodes_[index].get_data_directory())) {
-      seed_addresses.push_back(nodes_[index].get_address());
+    if (fs::exists(nodes[index].get_data_directory())) {
+      seed_addresses.push_back(nodes[index].get_address());
     }
   }
   return seed_addresses;
 }
 
-Result<void> ClusterDirectory::restore_founder_seeds() const {
-  const std::string old_line = "\n" + format_toml({{"seed_addresses", std::vector<std::string>()}});
-  const fs::path path = nodes_[0].get_config_path();
-  Result<std::string> text = read_file(path, kMaxFileSizeBytes);
-  RETURN_IF_ERROR(text);
-  const size_t index = text->find(old_line);
-  if (index == std::string::npos) return {};
-  text->replace(index, old_line.size(),
-                "\n" + format_toml({{"seed_addresses", list_seed_addresses()}}));
-  return replace_file(path, *text);
-}
-
-Result<void> ClusterDirectory::extend_seeds(const LocalNode& node) const {
-  Result<std::string> text = read_file(node.get_config_path(), kMaxFileSizeBytes);
-  RETURN_IF_ERROR(text);
-  std::smatch seeds;  // Up to the end of the last one.
-  if (!std::regex_search(*text, seeds, std::regex(R"(\nseed_addresses = \[[^\]#]*")"))) return {};
-  std::string additions;
-  for (const std::string& address : list_seed_addresses()) {
-    if (seeds.str().find(address + '"') == std::string::npos)
-      additions += fmt::format(", {:?}", address);
-  }
-  return replace_file(node.get_config_path(),
-                      text->insert(seeds.position() + seeds.length(), additions));
-}
-
-Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSettings& settings,
-                                                 bool is_founding) const {
+Result<void> ClusterDirectory::write_node_config(int node_index,
+                                                 const NodeSettings& settings) const {
   const LocalNode& node = nodes_[node_index];
-  std::vector<std::string> seed_addresses = list_seed_addresses();
-  // A first seed would wait for the heartbeats of former members.
-  if (is_founding) {
-    seed_addresses.erase(seed_addresses.begin() + 1,
-                         seed_addresses.begin() + std::min(kSeedCount, nodes_.size()));
-    if (seed_addresses.size() == 1) seed_addresses.clear();
-  }
   nlohmann::json config = {
       {"name", node.name},
       {"failure_domain", node.name},
       {"data_directory", node.get_data_directory().filename()},
       {"listen_address", node.get_address()},
       {"api_listen_address", fmt::format("127.0.0.1:{}", node.api_port)},
-      {"seed_addresses", seed_addresses},
+      {"seed_addresses", list_seed_addresses()},
       {"solve_slots", settings.solve_slot_count.value_or(1)},
       {"disk_share", 1.0 / static_cast<double>(nodes_.size())},
       {"certificate_file", fs::path("..") / kCertificateFileName},
@@ -176,17 +163,14 @@ Result<int> ClusterDirectory::replace_port(int port) {
         std::regex_replace(*text, old_address, fmt::format("127.0.0.1:{}", new_port));
     if (new_text != *text) RETURN_IF_ERROR(replace_file(node.get_config_path(), new_text));
   }
-  // Without another member among its seeds, a node at a new address counts as a copy.
-  if (const auto node = std::ranges::find(nodes_, new_port, &LocalNode::port); node != nodes_.end())
-    RETURN_IF_ERROR(extend_seeds(*node));
   RETURN_IF_ERROR(write_manifest());
   RETURN_IF_ERROR(write_api_urls());
   return new_port;
 }
 
 Result<void> ClusterDirectory::write_api_urls() const {
-  std::vector<std::string> api_urls(nodes_.size());
-  std::ranges::transform(nodes_, api_urls.begin(), &LocalNode::get_api_url);
+  std::vector<std::string> api_urls;
+  for (const LocalNode& node : list_included_nodes()) api_urls.push_back(node.get_api_url());
   return write_client_config(path_, api_urls);
 }
 
@@ -195,6 +179,7 @@ Result<void> ClusterDirectory::write_manifest() const {
   for (const LocalNode& node : nodes_) {
     manifest["nodes"].push_back(
         {{"name", node.name}, {"port", node.port}, {"api_port", node.api_port}});
+    if (node.is_excluded) manifest["nodes"].back()["is_excluded"] = true;
   }
   return replace_file(path_ / kManifestFileName, manifest.dump(1) + "\n");
 }

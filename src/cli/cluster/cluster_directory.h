@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,7 @@
 
 namespace parareal::cli {
 
-// How many of the first nodes are seeds, in a local cluster and in one of `cluster init`. A node
-// serves clients only once it knows more than half as many nodes (docs/guarantees.md).
+// How many of the first nodes are seeds, in a local cluster and in one of `cluster init`.
 inline constexpr size_t kSeedCount = 5;
 
 // Whether `cluster up` has created a cluster in `path`.
@@ -28,12 +28,14 @@ struct LocalNode {
   std::filesystem::path directory;
   int port = 0;
   int api_port = 0;
+  bool is_excluded = false;  // By `cluster recover --without`.
 
   std::string get_address() const { return fmt::format("127.0.0.1:{}", port); }
   std::string get_api_url() const { return fmt::format("http://127.0.0.1:{}", api_port); }
   std::filesystem::path get_config_path() const { return directory / "node.toml"; }
   std::filesystem::path get_data_directory() const { return directory / "data"; }
   NodeProcess get_process() const { return NodeProcess(get_config_path()); }
+  bool is_running() const;
 };
 
 // Applied to the nodes that are created.
@@ -51,6 +53,7 @@ class ClusterDirectory {
   static Result<ClusterDirectory> open(const std::filesystem::path& path);
 
   const std::vector<LocalNode>& get_nodes() const { return nodes_; }
+  std::vector<LocalNode> list_included_nodes() const;
   std::filesystem::path get_client_config_path() const;
 
   // Adds nodes until there are `node_count`, and writes every missing file.
@@ -59,12 +62,8 @@ class ClusterDirectory {
   // Gives the node that has `port` a free one instead, in every file of the cluster.
   Result<int> replace_port(int port);
 
-  // Gives node 0 the usual seeds if it has none, as after `is_founding`.
-  Result<void> restore_founder_seeds() const;
-
-  // With `is_founding`, the node has no seed, so it founds a cluster at once.
-  Result<void> write_node_config(int node_index, const NodeSettings& settings,
-                                 bool is_founding) const;
+  // Replaces the set of nodes that are neither started nor listed in the client configuration.
+  Result<void> set_excluded_nodes(const std::set<std::string>& names);
 
  private:
   ClusterDirectory(std::filesystem::path path, FileDescriptor lock)
@@ -72,7 +71,7 @@ class ClusterDirectory {
 
   std::vector<std::string> list_seed_addresses() const;
   Result<void> write_manifest() const;
-  Result<void> extend_seeds(const LocalNode& node) const;
+  Result<void> write_node_config(int node_index, const NodeSettings& settings) const;
   Result<void> write_api_urls() const;
   Result<void> allocate_nodes(int node_count);
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/cluster/bundle_settings.h"
+#include "cli/cluster/cluster_creation.h"
 #include "cli/cluster/node_startup.h"
 #include "cli/cluster/port_conflicts.h"
 #include "cli/support/console.h"
@@ -19,31 +20,20 @@ constexpr auto kPollInterval = 25ms;
 constexpr double kTerminationTimeoutS = 10;
 constexpr int kMaxStartAttemptCount = 3;
 
-// Starts the first `node_count` nodes, and returns the names of the removed ones.
-Result<std::set<std::string>> start_nodes(ClusterDirectory& directory, int node_count,
-                                          ProcessLifetime lifetime) {
+// Returns the names of the removed nodes.
+Result<std::set<std::string>> start_nodes(ClusterDirectory& directory, ProcessLifetime lifetime) {
   RETURN_IF_ERROR(replace_occupied_ports(directory));
-  RETURN_IF_ERROR(add_bundle_settings(directory.get_nodes()));
+  RETURN_IF_ERROR(add_bundle_settings(directory.list_included_nodes()));
   for (int attempt_count = 1;; ++attempt_count) {
     Result<ClientConfig> config = read_client_config(directory.get_client_config_path());
     RETURN_IF_ERROR(config);
-    const auto first_node = directory.get_nodes().begin();
-    auto started = start_nodes_until_ready({first_node, first_node + node_count},
-                                           *std::move(config), lifetime);
+    auto started =
+        start_nodes_until_ready(directory.list_included_nodes(), *std::move(config), lifetime);
     if (started || attempt_count == kMaxStartAttemptCount) return started;
     // Another program may have bound a port before the node did.
     const Result<int> replaced_count = replace_occupied_ports(directory);
     if (!replaced_count || *replaced_count == 0) return started;
   }
-}
-
-// Afterwards node 0 gets the usual seeds, so that it rejoins if it loses its disk.
-Result<void> found_cluster(ClusterDirectory& directory, const LocalClusterOptions& options) {
-  RETURN_IF_ERROR(directory.write_node_config(0, options.node_settings, /*is_founding=*/true));
-  const auto started = start_nodes(directory, /*node_count=*/1, options.lifetime);
-  RETURN_IF_ERROR(directory.restore_founder_seeds());
-  RETURN_IF_ERROR(started);
-  return {};
 }
 
 bool wait_for_exit(std::vector<NodeProcess>& processes) {
@@ -89,11 +79,8 @@ Result<LocalCluster> start_local_cluster(const LocalClusterOptions& options) {
   if (node_count > existing_count) RETURN_IF_ERROR(refuse_running_original(*directory));
   RETURN_IF_ERROR(directory->extend(node_count, options.node_settings));
 
-  // An earlier command may have been killed while it founded the cluster.
-  const Result<void> founded =
-      is_new ? found_cluster(*directory, options) : directory->restore_founder_seeds();
-  const Result<std::set<std::string>> started =
-      founded ? start_nodes(*directory, node_count, options.lifetime) : founded.error();
+  RETURN_IF_ERROR(assign_local_cluster_id(*directory));
+  const Result<std::set<std::string>> started = start_nodes(*directory, options.lifetime);
   if (!started && is_new) RETURN_IF_ERROR(stop_nodes(directory->get_nodes()));
   RETURN_IF_ERROR(started);
   return LocalCluster{directory->get_client_config_path(), directory->get_nodes(), *started};

@@ -1,17 +1,16 @@
 #include "cli/cluster/port_conflicts.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cli/client/client_config.h"
 #include "cli/cluster/port_allocation.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/stopwatch.h"
 #include "cli/support/toml_file.h"
+#include "job/cluster_id_key.h"
 #include "transport/credentials.h"
 
 namespace parareal::cli {
@@ -20,13 +19,6 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{50};
 // A process that was just killed may still hold its ports.
 constexpr double kReleaseTimeoutS = 3;
-
-// A node that was started by hand has no process ID file, but it locks its data directory.
-bool is_running(const LocalNode& node) {
-  if (node.get_process().find_pid()) return true;
-  const Result<FileDescriptor> lock = open_file(node.get_data_directory() / "lock", O_RDONLY);
-  return lock && flock(lock->get(), LOCK_SH | LOCK_NB) != 0;
-}
 
 // False if an operator has changed the address.
 bool is_port_configured(const LocalNode& node, const char* key, int port) {
@@ -38,7 +30,7 @@ bool is_port_configured(const LocalNode& node, const char* key, int port) {
 std::map<int, std::string> find_occupied_ports(const std::vector<LocalNode>& nodes) {
   std::map<int, std::string> node_names;
   for (const LocalNode& node : nodes) {
-    if (is_running(node)) continue;
+    if (node.is_running()) continue;
     for (const auto& [key, port] :
          {std::pair("listen_address", node.port), std::pair("api_listen_address", node.api_port)}) {
       if (is_port_in_use(port) && is_port_configured(node, key, port)) node_names[port] = node.name;
@@ -65,21 +57,26 @@ std::vector<std::filesystem::path> find_cluster_paths(const std::filesystem::pat
   return paths;
 }
 
-// A copy has the original's identity, and its roster has the original's ports, so the two would
+// A copy has the original's ID, and its roster has the original's ports, so the two would
 // merge.
 Result<void> refuse_running_copy(const std::filesystem::path& path) {
   namespace fs = std::filesystem;
   constexpr size_t kMaxCertificateSizeBytes = size_t{1} << 20;
   const auto certificate = read_file(path / kCertificateFileName, kMaxCertificateSizeBytes);
   RETURN_IF_ERROR(certificate);
+  const Result<ClusterId> cluster_id = read_configured_cluster_id(path / kClientConfigFileName);
+  RETURN_IF_ERROR(cluster_id);
   for (const fs::directory_entry& process : fs::directory_iterator("/proc")) {
     for (const fs::path& other_path : find_cluster_paths(process.path())) {
       if (other_path == path) continue;
       const auto other = read_file(other_path / kCertificateFileName, kMaxCertificateSizeBytes);
       if (!other || *other != *certificate) continue;
+      const auto other_id = read_configured_cluster_id(other_path / kClientConfigFileName);
+      // A directory of format 4 has no ID yet.
+      if (other_id && *other_id != 0 && *cluster_id != 0 && *other_id != *cluster_id) continue;
       return make_error(ErrorCode::kConflict,
                         "{0} and {1} are copies of one cluster, which would merge; first run "
-                        "`parareal cluster down --directory {1}`",
+                        "`parareal cluster recover --directory {0}`",
                         path.string(), other_path.string());
     }
   }

@@ -8,13 +8,14 @@
 #include <sstream>
 
 #include "cli/client/client_config.h"
-#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/cluster_creation.h"
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
 #include "cli/support/local_isolation.h"
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
 #include "common/file.h"
+#include "job/cluster_id_key.h"
 #include "job/toml_document.h"
 #include "transport/credentials.h"
 
@@ -23,7 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kNodeConfigFileName = "parareald.toml";
 constexpr int kMaxPort = 65535;
 constexpr size_t kMaxConfigSizeBytes = size_t{64} << 10;
 
@@ -85,8 +85,8 @@ Result<void> append_seeds(const fs::path& path, const nlohmann::json& expected_c
 }
 
 // An existing file keeps its values, which may be an operator's edits, such as failure_domain. Only
-// its seeds grow with the cluster: a reinstalled host that is its own only seed would found
-// another.
+// its seeds grow with the cluster: a reinstalled host that is its own only seed could not
+// find it.
 Result<nlohmann::json> create_or_read_config(const fs::path& path, const nlohmann::json& config) {
   if (!fs::exists(path)) RETURN_IF_ERROR(replace_file(path, format_toml(config)));
   Result<nlohmann::json> stored_config = read_toml_file(path);
@@ -118,11 +118,12 @@ struct ClusterInitCommand {
   std::optional<int> solve_slot_count;
   bool allows_job_code = false;
   bool listens_on_host = false;
+  std::string cluster_id;
 
   void add_options(Command& command) {
     command
         .add_required("HOST,--hosts", hosts,
-                      "Host names or IPv4 addresses; the first founds the cluster")
+                      "Host names or IPv4 addresses; the first five are the seeds")
         .add_required("--directory", directory,
                       "Receives the credentials, client.toml and one directory per host")
         .add_option("--data-directory", data_directory, "On each host (default: /var/lib/parareal)")
@@ -131,6 +132,8 @@ struct ClusterInitCommand {
         .add_number("--solve-slots", solve_slot_count, 1, 1024, "Concurrent solves of each node")
         .add_flag("--allow-job-code", allows_job_code,
                   "Let every holder of the token run models of their own")
+        .add_option("--cluster-id", cluster_id,
+                    "Of the existing cluster that the hosts join (default: that of client.toml)")
         .add_flag("--listen-on-host", listens_on_host,
                   "Listen on each HOST's address, not on all interfaces");
   }
@@ -142,6 +145,8 @@ struct ClusterInitCommand {
       return make_error(ErrorCode::kInvalidArgument, "--port and --api-port are both {}", port);
     }
     const fs::path root = fs::absolute(directory);
+    const Result<ClusterId> existing_id = find_cluster_id(root / kClientConfigFileName);
+    RETURN_IF_ERROR(existing_id);
     // Existing credentials stay valid, so that a longer list of hosts extends the cluster.
     if (fs::exists(root / kCertificateFileName)) {
       print_warnings(root.string(),
@@ -154,21 +159,41 @@ struct ClusterInitCommand {
     nlohmann::json document{{"client_config", root / kClientConfigFileName}};
     std::vector<std::string> api_urls;
     for (const std::string& host : hosts) {
-      const fs::path host_directory = root / "hosts" / host;
+      const fs::path host_directory = root / kHostsDirectoryName / host;
       const Result<nlohmann::json> config = write_host_directory(root, host, host_directory);
       RETURN_IF_ERROR(config);
+      if (!config->contains(kClusterIdKey)) {
+        RETURN_IF_ERROR(
+            store_configured_cluster_id(host_directory / kHostConfigFileName, *existing_id));
+      }
       api_urls.push_back(config->value("api_url", get_api_url(host)));
       document["nodes"].push_back({{"name", host},
                                    {"api_url", api_urls.back()},
-                                   {"config", host_directory / kNodeConfigFileName}});
+                                   {"config", host_directory / kHostConfigFileName}});
     }
     RETURN_IF_ERROR(write_client_config(root, api_urls));
-    print_result(document,
-                 fmt::format("Copy {}/HOST to each host, and run there: parareald --config "
-                             "{}\nexport PARAREAL_CONFIG={}",
-                             (root / "hosts").string(), kNodeConfigFileName,
-                             (root / kClientConfigFileName).string()));
+    RETURN_IF_ERROR(store_configured_cluster_id(root / kClientConfigFileName, *existing_id));
+    const std::string first_step = fmt::format(
+        "For a new cluster, first run: parareal cluster create --directory {}\n"
+        "For an existing one, repeat this command with --cluster-id.\n",
+        root.string());
+    print_result(
+        document,
+        fmt::format("{}Copy {}/HOST to each host, and run there: parareald --config "
+                    "{}\nexport PARAREAL_CONFIG={}",
+                    *existing_id == 0 ? first_step : "", (root / kHostsDirectoryName).string(),
+                    kHostConfigFileName, (root / kClientConfigFileName).string()));
     return ExitCode::kSuccess;
+  }
+
+  // Returns 0 before `cluster create`.
+  Result<ClusterId> find_cluster_id(const fs::path& client_config_path) const {
+    Result<ClusterId> stored_id = read_configured_cluster_id(client_config_path);
+    if (!stored_id || cluster_id.empty()) return stored_id;
+    Result<ClusterId> given_id = parse_cluster_id(cluster_id);
+    if (!given_id || *stored_id == 0 || *given_id == *stored_id) return given_id;
+    return make_error(ErrorCode::kConflict, "--cluster-id={} differs from cluster_id={} in {}",
+                      cluster_id, format_cluster_id(*stored_id), client_config_path.string());
   }
 
   static std::vector<std::string> split_at_commas(const std::vector<std::string>& lists) {
@@ -211,7 +236,7 @@ struct ClusterInitCommand {
     if (solve_slot_count) config["solve_slots"] = *solve_slot_count;
     if (allows_job_code) config["allow_job_code"] = true;
     if (get_local_isolation() == pb::ISOLATION_NONE) config["isolation"] = "none";
-    return create_or_read_config(host_directory / kNodeConfigFileName, config);
+    return create_or_read_config(host_directory / kHostConfigFileName, config);
   }
 };
 

@@ -15,8 +15,8 @@ constexpr double kMaxCostScale = 1000;
 
 // A removed node may not have exited yet.
 bool is_ready(const LocalCluster& cluster, const LocalNode& node) {
-  return !cluster.removed_names.contains(node.name) && node.get_process().find_pid() &&
-         !node.get_process().is_paused();
+  return !node.is_excluded && !cluster.removed_names.contains(node.name) &&
+         node.get_process().find_pid() && !node.get_process().is_paused();
 }
 
 std::string format_ready_count(const LocalCluster& cluster) {
@@ -74,9 +74,10 @@ struct ClusterUpCommand {
     print_note(
         "note: each process is its own failure domain, so both copies of a result are on this "
         "host");
+    const auto page_node = std::ranges::find(cluster->nodes, false, &LocalNode::is_excluded);
     print_result(format_cluster(*cluster),
                  fmt::format("{} nodes are ready; status page: {}\nexport PARAREAL_CONFIG={}",
-                             format_ready_count(*cluster), cluster->nodes.front().get_api_url(),
+                             format_ready_count(*cluster), page_node->get_api_url(),
                              cluster->client_config_path.string()));
     return ExitCode::kSuccess;
   }

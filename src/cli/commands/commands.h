@@ -24,6 +24,8 @@ void add_cluster_up_command(Command& parent);
 void add_cluster_down_command(Command& parent);
 void add_cluster_status_command(Command& parent);
 void add_cluster_init_command(Command& parent);
+void add_cluster_create_command(Command& parent);
+void add_cluster_recover_command(Command& parent);
 // drain, resume and remove.
 void add_node_mode_commands(Command& parent);
 

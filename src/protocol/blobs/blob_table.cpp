@@ -11,11 +11,11 @@ namespace {
 
 constexpr Intervals kRecoveredBlobTimeout{30};
 
+}  // namespace
+
 std::string get_pin_key(const std::string& run_id, const Digest& digest) {
   return kPinKeyPrefix + run_id + "/" + format_hex(digest);
 }
-
-}  // namespace
 
 BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : context_(context) {
   for (const Digest& digest : stored_state.blob_digests) handle_added(digest);

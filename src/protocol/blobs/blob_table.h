@@ -11,6 +11,7 @@
 namespace parareal {
 
 inline constexpr const char* kPinKeyPrefix = "pin/";
+std::string get_pin_key(const std::string& run_id, const Digest& digest);
 inline constexpr Intervals kUnusedBlobLifetime{10};
 inline constexpr Duration kUploadLifetime = std::chrono::minutes(10);
 

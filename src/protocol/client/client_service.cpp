@@ -71,7 +71,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
   // The roster shows an operator why a node that has joined serves nothing else.
   const Result<void> readiness = request.has_get_cluster() || request.has_set_node_mode()
                                      ? gossip_.check_roster_access()
-                                     : gossip_.check_seed_majority();
+                                     : gossip_.check_joined();
   if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
@@ -284,6 +284,7 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
 pb::ClientResponse ClientService::describe_cluster() {
   pb::ClientResponse response;
   response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
+  response.mutable_cluster()->set_cluster_id(format_cluster_id(gossip_.get_cluster_id()));
   response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
   response.mutable_cluster()->set_active_run_count(reservations_.count_active_runs());
   response.mutable_cluster()->set_reserved_disk_bytes(count_reserved_disk_bytes(context_));

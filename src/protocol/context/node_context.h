@@ -25,7 +25,7 @@ struct NodeContext {
         catalog(metadata, stored_state),
         health(runtime, membership, catalog),
         settled_roster(membership, metadata, stored_state),
-        is_caught_up(stored_state.metadata.empty()) {}
+        is_caught_up(is_unused_disk(stored_state)) {}
 
   // Changes whenever the owner of any slice may have changed.
   uint64_t get_routing_version() const {

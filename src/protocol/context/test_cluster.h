@@ -49,6 +49,7 @@ struct TestCluster {
   static NodeConfig make_config() {
     NodeConfig config;
     config.name = "node0";
+    config.cluster_id = 1;
     config.failure_domain = "domain0";
     config.models = {get_model_id(pb::Problem())};
     return config;

@@ -23,8 +23,8 @@ using Instant = std::chrono::microseconds;
 // What a node keeps of its cluster outside its data directory.
 struct MemberList {
   std::vector<std::string> addresses;  // Of other members.
-  // The cluster's identity. Empty if an earlier release wrote the list.
-  std::vector<uint64_t> cluster_disk_ids = {};
+  // The cluster's ID and its aliases. Empty if format 3 or an earlier one wrote the list.
+  std::vector<uint64_t> cluster_ids = {};
 
   bool operator==(const MemberList&) const = default;
 };

@@ -12,6 +12,14 @@ namespace parareal {
 // Present once the node has joined a cluster. The repair of damaged metadata erases it, since the
 // roster and the catalog may then lack entries until they are merged with those of a member.
 inline constexpr const char* kJoinKey = "join";
+inline constexpr const char* kClusterKey = "cluster";
+
+// Whether no node has started on the disk. `cluster create` writes only these two rows.
+inline bool is_unused_disk(const StoredState& state) {
+  return state.metadata.empty() ||
+         (state.metadata.size() == 2 && state.metadata.contains(kJoinKey) &&
+          state.metadata.contains(kClusterKey));
+}
 
 class MetadataWriter {
  public:

@@ -15,9 +15,9 @@ struct NodeConfig {
   std::string address;  // Where other nodes reach this one.
   std::string api_url;
   std::string failure_domain;
-  // A node with an empty disk waits for one of these. With none but its own address, or with its
-  // own address first, it founds the cluster once all others, and all of
-  // StoredState::member_list, have answered that they are in no cluster.
+  // The only cluster that the node joins. If its disk is in a cluster, it is in this one.
+  uint64_t cluster_id = 0;
+  // A node that knows no member contacts these.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.

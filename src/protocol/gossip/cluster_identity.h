@@ -1,54 +1,52 @@
-// Tells the nodes of one founding from all others, which may have the same names and credentials.
+// Keeps the nodes of different clusters apart.
+//
+// Invariants: a node exchanges state only within its configured cluster, and never starts one. Its
+// disk enters the cluster through the reply of a member, `cluster create` or `cluster recover`.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
-#include "common/result.h"
+#include "common/cluster_id.h"
 #include "protocol/context/node_context.h"
 
 namespace parareal {
 
-// Two nodes are in one cluster if their sets of disk IDs intersect. A new cluster's set has only
-// the founder's. A data directory of format 2 takes all that its roster has, which include that
-// one.
-//
-// A node that has lost its identity has former disk IDs instead: those in the intact rows of its
-// damaged metadata, or else the identity in its member list. It joins only a cluster that has one.
+// The ID, and then its aliases. Empty for an identity without an ID.
+std::vector<ClusterId> list_cluster_ids(const pb::ClusterIdentity& identity);
+bool has_common_id(const std::vector<ClusterId>& first, const std::vector<ClusterId>& second);
+// Makes the lowest of `ids` and the identity's own its ID, and the others its aliases.
+void add_cluster_ids(pb::ClusterIdentity& identity, const std::vector<ClusterId>& ids);
+// Has no ID if the disk is in no cluster, or if that row was damaged.
+pb::ClusterIdentity load_cluster_identity(const StoredState& stored_state);
+// Whether the metadata has rows that only a member stores.
+bool has_cluster_rows(const std::map<std::string, std::string>& metadata);
+// The metadata of a new cluster's first node.
+std::map<std::string, std::string> make_founding_rows(const pb::ClusterIdentity& identity);
+
 class ClusterIdentity {
  public:
   ClusterIdentity(NodeContext& context, const StoredState& stored_state);
 
   const pb::ClusterIdentity& get_value() const { return value_; }
-  bool is_empty() const { return value_.disk_ids().empty(); }
-  // Does nothing if this node is in a cluster.
-  void found_cluster();
+  // Whether the disk is in the cluster. Otherwise the value has only the configured ID.
+  bool is_stored() const { return is_stored_; }
 
-  // Lets a node that has no data of its former cluster join any cluster.
-  void forget_former_cluster();
-
-  // Whether a node with the identity `other` is or was in this node's present or former cluster.
-  bool is_same_cluster(const pb::ClusterIdentity& other) const;
-  // Returns whether this node may merge the entry of the sender of a TableRequest.
-  bool accept_request(const pb::Envelope& request);
-  // The same for the reply. A node with no present or former cluster, or alone in one without runs,
-  // joins the sender's.
-  bool accept_reply(const std::string& address, const pb::Envelope& reply);
-
-  // Fails with kUnavailable while clients probably expect another cluster at this node's address.
-  Result<void> check_conflict() const;
+  // Returns whether the sender is in this node's cluster or waits to join it, and logs if not.
+  bool check_sender(const pb::Envelope& message);
+  // Stores the identity of a sender that has passed check_sender and is in the cluster.
+  void merge_identity(const pb::Envelope& message);
+  // Names the latest node of another cluster. Empty if there was none recently.
+  std::string describe_conflict() const;
 
  private:
-  bool may_take_identity(const pb::Envelope& reply) const;
-  void record_conflict(const std::string& address);
-  void add_ids(const google::protobuf::RepeatedField<uint64_t>& disk_ids);
-  void publish_hash();
-
   NodeContext& context_;
   pb::ClusterIdentity value_;
-  // The metadata has rows of the former cluster.
-  bool has_former_rows_ = false;
-  std::map<std::string, Instant> foreign_reply_times_by_address_;
+  bool is_stored_;
+  std::string conflict_description_;
+  Instant conflict_time_ = kDistantPast;
 };
 
 }  // namespace parareal

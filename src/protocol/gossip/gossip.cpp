@@ -10,9 +10,9 @@ namespace {
 // A member rumor reaches all but about e^-kRumorFanout of the nodes; the rest pull it.
 constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
-// Bounds the connections that a node with an empty disk opens in one tick.
+// Bounds the connections that a sole member opens in one tick.
 constexpr int kFormerMemberPullCount = 8;
-// Of a node other than the first seed, so that few joins make every node rewrite its list.
+// Few joins then make every node rewrite its list.
 constexpr size_t kMaxListedMemberCount = 16;
 
 }  // namespace
@@ -24,27 +24,21 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
       loads_(loads),
       identity_(context, stored_state),
       has_stored_join_(stored_state.metadata.contains(kJoinKey)),
+      is_first_start_(is_unused_disk(stored_state)),
       started_at_(context.runtime.get_time()),
-      seed_count_(std::max<size_t>(context.runtime.get_config().seed_addresses.size(), 1)),
-      stored_member_list_(stored_state.member_list),
-      unanswered_member_addresses_(stored_state.member_list.addresses),
       last_seed_check_time_(started_at_),
       rumor_call_(context.runtime, [this] { send_rumors(); }) {
-  // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
   has_stored_roster_ = has_stored_join_ && context.membership.get_roster().size() > 1;
-  for (const auto& join : load_messages<pb::StoredJoin>(stored_state, kJoinKey)) {
-    if (join.seed_count() > 0) seed_count_ = std::min<size_t>(seed_count_, join.seed_count());
-  }
+  is_sole_member_ = has_stored_join_ && !has_stored_roster_;
   const NodeConfig& config = context.runtime.get_config();
-  unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
-  unanswered_seed_addresses_.erase(config.address);
-  std::erase(unanswered_member_addresses_, config.address);
-  // An operator has moved this node to another cluster.
-  if (identity_.is_empty() && !is_first_seed() &&
-      std::ranges::none_of(unanswered_member_addresses_, [&](const std::string& address) {
-        return unanswered_seed_addresses_.contains(address);
-      })) {
-    unanswered_member_addresses_.clear();
+  absent_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
+  absent_seed_addresses_.erase(config.address);
+  if (has_common_id(stored_state.member_list.cluster_ids,
+                    list_cluster_ids(identity_.get_value()))) {
+    unanswered_member_addresses_ = stored_state.member_list.addresses;
+    std::erase(unanswered_member_addresses_, config.address);
+    is_damaged_member_ =
+        identity_.is_stored() && !has_stored_join_ && has_cluster_rows(stored_state.metadata);
   }
 
   Messenger& messenger = context.messenger;
@@ -80,27 +74,15 @@ bool Gossip::has_completed_join() const {
 }
 
 Result<void> Gossip::check_joined() const {
-  RETURN_IF_ERROR(identity_.check_conflict());
   if (context_.is_ready) return {};
-  return make_error(ErrorCode::kUnavailable, "node {} has not joined the cluster yet",
-                    context_.runtime.get_name());
+  const std::string conflict = identity_.describe_conflict();
+  return make_error(ErrorCode::kUnavailable, "node {} has not joined the cluster yet{}{}",
+                    context_.runtime.get_name(), conflict.empty() ? "" : ": ", conflict);
 }
 
 Result<void> Gossip::check_roster_access() const {
-  if (has_stored_roster_ && context_.runtime.has_elapsed(started_at_, kFailureTimeout)) {
-    return identity_.check_conflict();
-  }
+  if (has_stored_roster_ && context_.runtime.has_elapsed(started_at_, kFailureTimeout)) return {};
   return check_joined();
-}
-
-Result<void> Gossip::check_seed_majority() const {
-  RETURN_IF_ERROR(check_joined());
-  const size_t member_count = context_.membership.get_table().get_entries().size();
-  if (2 * member_count > seed_count_) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "node {} knows {} nodes; expected more than half as many as its {} "
-                    "seed_addresses. Start the others, or restart it with only those that exist",
-                    context_.runtime.get_name(), member_count, seed_count_);
 }
 
 uint64_t Gossip::get_table_hash() const {
@@ -108,101 +90,77 @@ uint64_t Gossip::get_table_hash() const {
          context_.settled_roster.get_value().change_count();
 }
 
-bool Gossip::is_first_seed() const {
-  const NodeConfig& config = context_.runtime.get_config();
-  return config.seed_addresses.empty() || config.seed_addresses[0] == config.address;
-}
-
 void Gossip::contact_seeds() {
   Runtime& runtime = context_.runtime;
-  const NodeConfig& config = runtime.get_config();
-  if (!is_sole_survivor_ && (has_stored_join_ || context_.is_ready) &&
-      neighbours_.get_entries().empty()) {
-    is_sole_survivor_ =
-        context_.membership.count_members() > 1 && context_.membership.get_roster().size() == 1;
-  }
   if (context_.is_ready) {
-    // A seed outside the roster may be in another cluster.
     if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
-    for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
-      if (unanswered_seed_addresses_.empty()) break;
-      unanswered_seed_addresses_.erase(member.process().address());
-    }
-    for (const std::string& address : unanswered_seed_addresses_) pull_tables(address);
+    update_absent_seeds();
+    for (const std::string& address : absent_seed_addresses_) pull_tables(address);
     return;
   }
 
-  if (unanswered_member_addresses_.empty()) identity_.forget_former_cluster();
   try_start_alone();
+  // If the metadata of every member is damaged, none of them can admit the others.
+  if (is_damaged_member_ && !has_found_cluster_ && has_merged_all_members()) become_ready();
   if (context_.is_ready) return;
-  // try_start_alone contacts those of a node that may still found a cluster.
-  if (awaits_former_members() && (!is_first_seed() || has_found_cluster_) &&
-      runtime.has_elapsed(started_at_, kRetryPeriod)) {
-    contact_former_members();
+  if (!has_stored_join_ && runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) {
+    runtime.write_log(LogLevel::kWarning,
+                      "waiting for a member of cluster_id={}; start a node that has its data or "
+                      "that of `parareal cluster create`. If only damaged, retired or restored "
+                      "disks are left, run `parareal cluster recover`",
+                      format_cluster_id(get_cluster_id()));
   }
-  for (const std::string& address : config.seed_addresses) pull_tables(address);
+  for (const std::string& address : runtime.get_config().seed_addresses) pull_tables(address);
   const std::vector<Neighbour>& entries = neighbours_.get_entries();
   if (!entries.empty())
     pull_tables(entries[runtime.pick_index(entries.size())].member->process().address());
+  // The seeds may all have been removed.
+  if (!has_stored_roster_ && runtime.has_elapsed(started_at_, kRetryPeriod)) {
+    contact_former_members();
+  }
 }
 
-// Silence is no evidence that there is no cluster, so every node that may be in it must answer.
+void Gossip::update_absent_seeds() {
+  std::erase_if(absent_seed_addresses_, [&](const std::string& address) {
+    return context_.membership.find_by_address(address) != nullptr;
+  });
+}
+
+// The disk may be older than the joins of other members.
 void Gossip::try_start_alone() {
-  if (has_found_cluster_ || !(is_sole_survivor_ || (is_first_seed() && !has_stored_roster_)))
-    return;
+  is_sole_member_ |= has_stored_join_ && neighbours_.get_entries().empty() &&
+                     context_.membership.get_roster().size() == 1;
+  if (!is_sole_member_ || has_found_cluster_) return;
   Runtime& runtime = context_.runtime;
-  const auto is_removed = [&](const std::string& address) {
+  update_absent_seeds();
+  std::erase_if(unanswered_member_addresses_, [&](const std::string& address) {
     const pb::Member* member = context_.membership.find_by_address(address);
     return member && member->mode() == pb::NODE_MODE_REMOVED;
-  };
-  std::erase_if(unanswered_seed_addresses_, is_removed);
-  std::erase_if(unanswered_member_addresses_, is_removed);
-  // Members that this node has forgotten get the time to send it a heartbeat.
-  const size_t seed_count = runtime.get_config().seed_addresses.size();
-  const bool may_have_peers =
-      is_sole_survivor_ || seed_count > 1 || (seed_count == 1 && !has_stored_join_);
-  if (may_have_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
-  if (!unanswered_member_addresses_.empty()) return contact_former_members();
-  if (is_sole_survivor_ ||
-      (unanswered_seed_addresses_.empty() && waiting_seed_addresses_.empty())) {
-    return become_ready();
-  }
+  });
+  // Such members get the time to send a heartbeat, and a new cluster's seeds the time to join.
+  const bool may_lack_members = !is_first_start_ || !absent_seed_addresses_.empty();
+  if (may_lack_members && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
+  if (unanswered_member_addresses_.empty()) return become_ready();
   if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
-  if (unanswered_seed_addresses_.empty()) {
-    return runtime.write_log(
-        LogLevel::kWarning, "waiting for the former members of the seed at address={}; see its log",
-        *waiting_seed_addresses_.begin());
-  }
   runtime.write_log(LogLevel::kWarning,
-                    "waiting for {} seeds, such as address={}; a cluster is founded only once all "
-                    "seed_addresses answer",
-                    unanswered_seed_addresses_.size(), *unanswered_seed_addresses_.begin());
+                    "waiting for {} former members, such as address={}; if they are permanently "
+                    "lost, run `parareal cluster recover`",
+                    unanswered_member_addresses_.size(), unanswered_member_addresses_[0]);
+}
+
+bool Gossip::has_merged_all_members() const {
+  const Membership& membership = context_.membership;
+  return unanswered_member_addresses_.empty() &&
+         context_.runtime.has_elapsed(started_at_, kSuspicionTimeout) &&
+         std::ranges::all_of(membership.get_roster(), [&](const pb::Member* member) {
+           return member == &membership.get_self() || merged_names_.contains(member->name());
+         });
 }
 
 void Gossip::contact_former_members() {
-  Runtime& runtime = context_.runtime;
   const std::vector<std::string>& addresses = unanswered_member_addresses_;
-  for (int count = 0; count < kFormerMemberPullCount; ++count) {
-    pull_tables(addresses[runtime.pick_index(addresses.size())]);
-  }
-  if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
-  runtime.write_log(LogLevel::kWarning,
-                    "waiting for {} former members, such as address={}; if the cluster is lost for "
-                    "good, delete the .members file beside this node's configuration and restart",
-                    addresses.size(), addresses[0]);
-}
-
-bool Gossip::awaits_former_members() const {
-  return identity_.is_empty() && !unanswered_member_addresses_.empty();
-}
-
-void Gossip::record_answer(const std::string& address, const pb::Rumors& answer) {
-  unanswered_seed_addresses_.erase(address);
-  std::erase(unanswered_member_addresses_, address);
-  waiting_seed_addresses_.erase(address);
-  if (answer.awaits_former_members() && identity_.is_empty() &&
-      std::ranges::count(context_.runtime.get_config().seed_addresses, address) > 0) {
-    waiting_seed_addresses_.insert(address);
+  for (int count = 0; count < kFormerMemberPullCount && !addresses.empty(); ++count) {
+    pull_tables(addresses[context_.runtime.pick_index(addresses.size())]);
   }
 }
 
@@ -212,18 +170,10 @@ void Gossip::store_member_list() {
                                 membership.get_view_version()) {
     return;
   }
-  const std::vector<std::string>& seed_addresses = context_.runtime.get_config().seed_addresses;
-  const auto& disk_ids = identity_.get_value().disk_ids();
-  MemberList list{{}, {disk_ids.begin(), disk_ids.end()}};
-  bool has_seed = false;
+  MemberList list{{}, list_cluster_ids(identity_.get_value())};
   for (const pb::Member* member : membership.get_roster()) {
-    if (member == &membership.get_self()) continue;
-    const std::string& address = member->process().address();
-    const bool is_first_listed_seed = !has_seed && std::ranges::count(seed_addresses, address) > 0;
-    has_seed |= is_first_listed_seed;
-    if (is_first_listed_seed || list.addresses.size() < kMaxListedMemberCount || is_first_seed()) {
-      list.addresses.push_back(address);
-    }
+    if (list.addresses.size() == kMaxListedMemberCount) break;
+    if (member != &membership.get_self()) list.addresses.push_back(member->process().address());
   }
   if (list == stored_member_list_) return;
   stored_member_list_ = list;
@@ -290,11 +240,12 @@ void Gossip::pull_tables(const std::string& address) {
   *request.mutable_member_bucket_hashes() = context_.membership.get_table().get_bucket_hashes();
   *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
   request.set_settled_change_count(context_.settled_roster.get_value().change_count());
+  request.set_vacated_address(name_arbiter_.get_vacated_address());
   const auto handle_reply = [this, address](const pb::Envelope* reply) {
     pulling_addresses_.erase(address);
     if (!reply) return;
-    record_answer(address, reply->rumors());
     merge_rumors(*reply, /*should_spread=*/false);
+    if (is_damaged_member_) merged_names_.insert(reply->sender().name());
     if (!reply->rumors().has_joined()) return;
     context_.settled_roster.adopt(reply->rumors().settled_roster());
     become_ready();
@@ -302,11 +253,16 @@ void Gossip::pull_tables(const std::string& address) {
   const auto check_sender = [this, address, handler = await_catalog_pages(context_, handle_reply)](
                                 const pb::Envelope* reply) {
     if (!reply) return handler(nullptr);
-    const bool is_accepted = identity_.accept_reply(address, *reply);
-    if (!is_accepted && !identity_.is_empty()) return handler(nullptr);
-    has_found_cluster_ |= reply->rumors().has_joined() && !has_stored_roster_;
-    if (!is_accepted) record_answer(address, reply->rumors());
-    handler(is_accepted ? reply : nullptr);
+    std::erase(unanswered_member_addresses_, address);
+    const pb::Rumors& answer = reply->rumors();
+    if (!identity_.check_sender(*reply) || reply->cluster_id() == 0) return handler(nullptr);
+    if (!answer.name_holder_address().empty()) {
+      name_arbiter_.claim_name(answer.name_holder_address());
+    }
+    if (!identity_.is_stored() && !answer.has_joined()) return handler(nullptr);
+    identity_.merge_identity(*reply);
+    has_found_cluster_ |= answer.has_joined() && !has_stored_roster_;
+    handler(reply);
   };
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
   const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
@@ -319,13 +275,20 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::Heartbeat& heartbeat = message.heartbeat();
   const std::string& name = message.sender().name();
-  if (!context_.messenger.has_own_cluster_hash(message)) {
-    // The pull compares the identities. A node in no cluster has none, and pulls by itself.
-    if (message.cluster_hash() != 0 &&
+  if (!context_.messenger.has_own_cluster_id(message)) {
+    // The pull compares the identities. A node that waits to join pulls by itself.
+    if (message.cluster_id() != 0 &&
         context_.runtime.restart_if_elapsed(last_identity_pull_time_, kTickPeriod)) {
       pull_tables(message.sender_address());
     }
     return;
+  }
+  if (const pb::Member* member = context_.membership.find(name);
+      member && member->process().address() != message.sender_address()) {
+    // Another process has taken the sender's name, and gets all messages that are addressed to it.
+    pb::Envelope notice;
+    *notice.mutable_rumors()->add_members() = *member;
+    context_.messenger.send_to_address(message.sender_address(), std::move(notice));
   }
   loads_.merge_samples(heartbeat);
   if (!neighbours_.contains(name)) {
@@ -350,25 +313,18 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
 void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
-  const pb::ClusterIdentity& caller_identity = message.cluster_identity();
-  const bool is_former_cluster =
-      caller_identity.disk_ids().empty() && identity_.is_same_cluster(caller_identity);
-  if (identity_.accept_request(message)) {
-    // A new node takes the identity of the first reply, and this one is in doubt.
-    if (caller_identity.disk_ids().empty() && !is_former_cluster && !identity_.check_conflict()) {
-      return;
-    }
-    if (stop_node_if_retired(message)) return;
+  const bool is_accepted = identity_.check_sender(message) && identity_.is_stored();
+  if (is_accepted) {
+    if (refuse_duplicate_name(message) || stop_node_if_retired(message)) return;
+    if (message.cluster_id() != 0) identity_.merge_identity(message);
     merge_member(message.sender(), request.sender(), /*should_spread=*/true);
     store_member_list();
   }
-  // A caller of another cluster discards the tables, unless it joins this one.
   pb::Envelope reply;
   *reply.mutable_cluster_identity() = identity_.get_value();
+  if (!is_accepted) return context_.messenger.reply(Caller(message), std::move(reply));
   pb::Rumors& rumors = *reply.mutable_rumors();
   rumors.set_has_joined(context_.is_ready || has_stored_roster_);
-  rumors.set_is_callers_former_cluster(is_former_cluster);
-  rumors.set_awaits_former_members(awaits_former_members());
   // Membership::merge limits the size of the roster.
   context_.membership.get_table().collect_differences(request.member_bucket_hashes(),
                                                       *rumors.mutable_members(), /*cursor=*/{},
@@ -382,7 +338,33 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   context_.messenger.reply(Caller(message), std::move(reply));
 }
 
-// Retired directories can be restored together only if none has stored another's retirement.
+// A new disk retires the former one of its name. At another address, both this node and the caller
+// must first have found that the former one is down.
+bool Gossip::refuse_duplicate_name(const pb::Envelope& request) {
+  const pb::Member* holder = context_.membership.find(request.sender().name());
+  if (request.cluster_id() != 0 || !holder || holder->mode() == pb::NODE_MODE_REMOVED ||
+      std::ranges::count(holder->known_disk_ids(), request.sender().disk_id()) > 0) {
+    return false;
+  }
+  const std::string& address = holder->process().address();
+  if (address == request.sender_address()) return false;
+  if (address == request.table_request().vacated_address() &&
+      !context_.membership.is_alive(*holder)) {
+    // If the holder returned and saw the new disk before its own retirement, each would retire the
+    // other.
+    pb::Member retired_holder = *holder;
+    *retired_holder.mutable_retired_disk_ids() = holder->known_disk_ids();
+    context_.membership.merge(retired_holder, /*is_rumor=*/true);
+    return false;
+  }
+  pb::Envelope reply;
+  *reply.mutable_cluster_identity() = identity_.get_value();
+  reply.mutable_rumors()->set_name_holder_address(address);
+  context_.messenger.reply(Caller(request), std::move(reply));
+  return true;
+}
+
+// A retired disk merges nothing more, so that it keeps its records for `cluster recover`.
 bool Gossip::stop_node_if_retired(const pb::Envelope& message) {
   const uint64_t disk_id = context_.membership.get_self_reference().disk_id();
   if (std::ranges::count(message.recipient_retired_disk_ids(), disk_id) == 0) return false;
@@ -396,6 +378,9 @@ bool Gossip::stop_node_if_retired(const pb::Envelope& message) {
 void Gossip::merge_member(const pb::NodeReference& sender, const pb::Member& member,
                           bool should_spread) {
   if (member.name() == sender.name() && context_.membership.is_replaced(sender)) return;
+  if (member.name() == context_.runtime.get_name()) {
+    name_arbiter_.claim_name(member.process().address());
+  }
   context_.membership.merge(member, should_spread);
 }
 
@@ -415,13 +400,12 @@ void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
 void Gossip::become_ready() {
   if (std::exchange(context_.is_ready, true)) return;
   ready_at_ = context_.runtime.get_time();
-  identity_.found_cluster();
+  CHECK(identity_.is_stored(), "node {} is ready, but its disk is in no cluster",
+        context_.runtime.get_name());
   store_member_list();
   context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
                              context_.membership.get_roster().size());
-  pb::StoredJoin join;
-  join.set_seed_count(seed_count_);
-  context_.metadata.put(kJoinKey, join);
+  context_.metadata.put(kJoinKey, pb::StoredJoin());
   // Every later settled roster descends from this first one.
   if (context_.settled_roster.get_value().entries().empty()) {
     context_.settled_roster.settle_current_roster({});

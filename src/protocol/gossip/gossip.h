@@ -1,5 +1,8 @@
 // Joins the cluster and keeps the roster and the catalog equal on all nodes. A change spreads as a
 // rumor; heartbeats carry a hash of both tables, and a node pulls whatever the rumors missed.
+//
+// Invariant: a node becomes ready only by merging the tables of an intact member or of all members,
+// or if its intact disk says that it is the only member. An empty disk needs the first.
 #pragma once
 
 #include <functional>
@@ -12,6 +15,7 @@
 #include "protocol/gossip/cluster_identity.h"
 #include "protocol/gossip/link_monitor.h"
 #include "protocol/gossip/load_table.h"
+#include "protocol/gossip/name_arbiter.h"
 #include "protocol/gossip/neighbours.h"
 
 namespace parareal {
@@ -33,25 +37,20 @@ class Gossip {
   // Whether the node has joined, and has waited briefly for a settled roster that contains it.
   // Before that, the cluster tolerates no more failures than it did without this node.
   bool has_completed_join() const;
-  // Fails with kUnavailable until the node has joined a cluster, and as
-  // ClusterIdentity::check_conflict does.
+  ClusterId get_cluster_id() const { return identity_.get_value().id(); }
+  // Fails with kUnavailable until the node has joined its cluster.
   Result<void> check_joined() const;
   // As check_joined, but a member that has restarted and found no other passes too, so that an
   // operator can remove the others.
   Result<void> check_roster_access() const;
-  // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
-  // Until then it may be in a cluster that was founded while the other seeds were unreachable.
-  // Seeds that were added after it joined do not count.
-  Result<void> check_seed_majority() const;
 
  private:
   uint64_t get_table_hash() const;
-  bool is_first_seed() const;
   void contact_seeds();
+  void update_absent_seeds();
   void try_start_alone();
+  bool has_merged_all_members() const;
   void contact_former_members();
-  bool awaits_former_members() const;
-  void record_answer(const std::string& address, const pb::Rumors& answer);
   void store_member_list();
   void send_heartbeat(const std::string& address, bool is_answer);
   void contact_next_dead_member();
@@ -60,6 +59,8 @@ class Gossip {
 
   void handle_heartbeat(const pb::Envelope& message);
   void handle_table_request(const pb::Envelope& message);
+  // Returns whether it has sent the refusal.
+  bool refuse_duplicate_name(const pb::Envelope& request);
   bool stop_node_if_retired(const pb::Envelope& message);
   void merge_member(const pb::NodeReference& sender, const pb::Member& member, bool should_spread);
   void merge_rumors(const pb::Envelope& message, bool should_spread);
@@ -69,24 +70,26 @@ class Gossip {
   Neighbours& neighbours_;
   LoadTable& loads_;
   ClusterIdentity identity_;
+  NameArbiter name_arbiter_{context_, identity_};
   LinkMonitor link_monitor_{context_, neighbours_};
   std::vector<HeartbeatPayload> payloads_;
   // The node had joined before it was restarted, and knows other members.
   bool has_stored_roster_ = false;
   const bool has_stored_join_;
-  // At some time since its start, the node was a member and all others were removed.
-  bool is_sole_survivor_ = false;
-  // A member has answered, although it may be foreign, or its catalog may not have arrived whole.
+  const bool is_first_start_;
+  // At some time since its start, the node was the only member.
+  bool is_sole_member_ = false;
+  // The disk was a member's, but its tables may lack entries.
+  bool is_damaged_member_ = false;
+  std::set<std::string> merged_names_;  // The nodes whose tables a damaged member has merged.
+  // A member has answered, although its catalog may not have arrived whole.
   bool has_found_cluster_ = false;
   const Instant started_at_;
-  size_t seed_count_;
   std::string last_visited_name_ = context_.runtime.get_name();
-  std::set<std::string> unanswered_seed_addresses_;
-  // They await former members. A first seed that has lost its member list relies on theirs.
-  std::set<std::string> waiting_seed_addresses_;
+  std::set<std::string> absent_seed_addresses_;  // Those that are not in the roster.
   MemberList stored_member_list_;
   uint64_t stored_view_version_ = 0;
-  // Any of them may still be in the cluster that this node was in before it lost its disk.
+  // An old disk may lack these members.
   std::vector<std::string> unanswered_member_addresses_;
   std::set<std::string> pulling_addresses_;
   Instant ready_at_{};

@@ -15,8 +15,8 @@ TEST(GossipTest, RetiredDiskStopsBeforeItMergesTheRetirementOfAnother) {
   Gossip gossip(context, {}, neighbours, loads);
   pb::Envelope message;
   message.set_protocol_version(kProtocolVersion);
-  context.messenger.set_cluster_hash(1);
-  message.set_cluster_hash(1);
+  context.messenger.set_cluster_id(1);
+  message.set_cluster_id(1);
   message.mutable_sender()->set_name("node2");
   message.add_recipient_retired_disk_ids(context.membership.get_self_reference().disk_id());
   pb::Member& member = *message.mutable_rumors()->add_members();

@@ -18,7 +18,7 @@ bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& cur
 }
 
 Catalog::Catalog(MetadataWriter& metadata, const StoredState& stored_state)
-    : table_("run/", metadata) {
+    : table_(kRunKeyPrefix, metadata) {
   for (const auto& summary : load_messages<pb::RunSummary>(stored_state, table_.get_key_prefix())) {
     table_.restore(summary.run_id(), summary);
     if (!has_ended(summary.run_id())) active_run_ids_.insert(summary.run_id());

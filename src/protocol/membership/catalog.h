@@ -10,6 +10,8 @@
 
 namespace parareal {
 
+inline constexpr const char* kRunKeyPrefix = "run/";
+
 // Whether `candidate` supersedes `current`. A tombstone supersedes every other summary.
 bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current);
 

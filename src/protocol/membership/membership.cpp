@@ -387,7 +387,7 @@ void Membership::handle_own_entry(pb::Member self) {
     runtime_.stop(fmt::format(
         "node {} has joined with another data directory since this one was last used; check that "
         "node names are unique, then start with an empty one. Keep this directory until all runs "
-        "are repaired; to fetch a run from it, see 'Reading retired directories' in operations.md",
+        "are repaired; `parareal cluster recover --merge` brings back its runs",
         self.name()));
     return;
   }

@@ -123,7 +123,7 @@ void Messenger::handle_message(std::string_view bytes) {
                        bytes.size(), message.protocol_version());
     return;
   }
-  if (has_own_cluster_hash(message)) {
+  if (has_own_cluster_id(message)) {
     message_routes_.record_receipt(message.sender_address());
   } else if (!message.has_heartbeat() && !message.has_cluster_identity()) {
     return;
@@ -147,7 +147,7 @@ void Messenger::handle_tick() {
 
 void Messenger::set_sender(pb::Envelope& message) const {
   message.set_protocol_version(kProtocolVersion);
-  message.set_cluster_hash(cluster_hash_);
+  message.set_cluster_id(cluster_id_);
   *message.mutable_sender() = membership_.get_self_reference();
   message.set_sender_address(runtime_.get_config().address);
 }

@@ -12,7 +12,7 @@
 
 namespace parareal {
 
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 
 // Where the reply to a call goes.
 struct Caller {
@@ -46,10 +46,10 @@ class Messenger {
   // As set_handler, for messages that are dropped unless they have a well-formed run_id.
   void set_run_handler(pb::Envelope::BodyCase body_case, Handler handler);
 
-  // A message with another hash is dropped, unless it is a heartbeat or has a cluster_identity.
-  void set_cluster_hash(uint64_t cluster_hash) { cluster_hash_ = cluster_hash; }
-  bool has_own_cluster_hash(const pb::Envelope& message) const {
-    return message.cluster_hash() == cluster_hash_;
+  // A message with another ID is dropped, unless it is a heartbeat or has a cluster_identity.
+  void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  bool has_own_cluster_id(const pb::Envelope& message) const {
+    return message.cluster_id() == cluster_id_;
   }
 
   // Does nothing for an unknown name.
@@ -97,7 +97,7 @@ class Messenger {
 
   Runtime& runtime_;
   const Membership& membership_;
-  uint64_t cluster_hash_ = 0;
+  uint64_t cluster_id_ = 0;
   RouteTable message_routes_;
   RouteTable blob_routes_;
   std::map<pb::Envelope::BodyCase, Handler> handlers_;

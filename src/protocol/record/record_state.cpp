@@ -7,20 +7,15 @@
 #include "protocol/slices/checkpoint.h"
 
 namespace parareal {
-namespace {
-
-constexpr const char* kSliceKeyPrefix = "saved/";
-
-}  // namespace
 
 std::string get_saved_slice_key_prefix(const std::string& run_id) {
-  return kSliceKeyPrefix + run_id + "/";
+  return kSavedSliceKeyPrefix + run_id + "/";
 }
 
 void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state) {
-  const size_t prefix_size = std::string_view(kSliceKeyPrefix).size();
+  const size_t prefix_size = std::string_view(kSavedSliceKeyPrefix).size();
   for (const auto& [key, value] : stored_state.metadata) {
-    if (!key.starts_with(kSliceKeyPrefix)) continue;
+    if (!key.starts_with(kSavedSliceKeyPrefix)) continue;
     const std::string run_id = key.substr(prefix_size, key.rfind('/') - prefix_size);
     if (!stored_state.metadata.contains(kRecordKeyPrefix + run_id)) metadata.erase(key);
   }

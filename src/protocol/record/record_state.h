@@ -11,6 +11,7 @@
 namespace parareal {
 
 inline constexpr const char* kRecordKeyPrefix = "record/";
+inline constexpr const char* kSavedSliceKeyPrefix = "saved/";
 
 // A saved slice's metadata key is this, followed by its index.
 std::string get_saved_slice_key_prefix(const std::string& run_id);

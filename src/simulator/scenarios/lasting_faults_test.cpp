@@ -301,7 +301,7 @@ TEST(FaultyNodeTest, OscillatingGrantRecruitsAtMostOncePerTick) {
     const pb::Envelope envelope = parse_envelope(message);
     recruit_count += envelope.has_recruit_request();
     notice.set_protocol_version(envelope.protocol_version());
-    notice.set_cluster_hash(envelope.cluster_hash());
+    notice.set_cluster_id(envelope.cluster_id());
   });
   scenario.get_loop().run_for(1s);
   notice.mutable_slot_demands()->set_is_release_notice(true);

@@ -213,13 +213,13 @@ TEST(RecoveryTest, SeedsThatAreAddedLaterAndNeverJoinBlockNoClient) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(RecoveryTest, ClusterIsFoundedAgainOnceEveryDiskIsEmpty) {
+TEST(RecoveryTest, NoClusterIsFoundedAlthoughEveryDiskIsEmpty) {
   Scenario scenario({.node_count = 20});
   scenario.get_loop().run_for(1s);
   restart_with_empty_disks(scenario, /*node_count=*/20);
-  scenario.get_cluster().wait_until_formed();
-  scenario.submit_job();
-  scenario.wait_until_complete();
+  scenario.get_loop().run_for(100s);
+  for (const SimulatedNode& node : scenario.get_cluster().get_nodes())
+    EXPECT_FALSE(node.is_ready());
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

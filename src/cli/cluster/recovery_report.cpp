@@ -1,0 +1,137 @@
+#include "cli/cluster/recovery_report.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <set>
+
+#include "cli/support/console.h"
+#include "common/cluster_id.h"
+#include "job/json_reader.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+json make_run_report(const RecoveredRun& run) {
+  constexpr std::array<std::string_view, 4> kStates{"running", "complete", "failed", "cancelled"};
+  const pb::Job& job = run.value.definition().job();
+  const pb::RunState state = run.value.summary().state();
+  const bool is_queued = state == pb::RUN_STATE_RUNNING && job.awaits_predecessor();
+  return {{"run_id", run.value.summary().run_id()},
+          {"name", job.name()},
+          {"state", is_queued ? "queued" : get_choice_name(kStates, state)},
+          {"slice_count", job.problem().slice_count()},
+          {"saved_count", run.slices.size()},
+          {"missing_output_count", run.missing_output_count},
+          {"missing_input_count", run.missing_input_count},
+          {"is_reopened", run.is_reopened},
+          {"has_other_job", run.has_other_job}};
+}
+
+std::vector<std::string> list_findings(const json& run) {
+  std::vector<std::string> findings;
+  if (run.at("is_reopened")) findings.emplace_back("its outcome is lost, so it runs again");
+  if (const int count = run.at("missing_output_count"); count > 0) {
+    findings.push_back(fmt::format("{} saved slices have no copy and need a recomputation", count));
+  }
+  if (const int count = run.at("missing_input_count"); count > 0) {
+    findings.push_back(fmt::format("{} inputs are lost", count));
+  }
+  if (run.at("has_other_job")) findings.emplace_back("another job with its ID was left out");
+  return findings;
+}
+
+std::string format_run_table(const json& runs) {
+  std::vector<std::vector<std::string>> rows{{"RUN", "NAME", "STATE", "SAVED", "FINDINGS"}};
+  for (const json& run : runs) {
+    const std::vector<std::string> findings = list_findings(run);
+    if (findings.empty() && run.at("state") != "running" && run.at("state") != "queued") continue;
+    rows.push_back({run.at("run_id"), escape_control_characters(run.at("name").get<std::string>()),
+                    run.at("state"),
+                    run.at("saved_count").dump() + "/" + run.at("slice_count").dump(),
+                    fmt::to_string(fmt::join(findings, "; "))});
+  }
+  return rows.size() > 1 ? "\n\n" + format_table(rows) : "";
+}
+
+}  // namespace
+
+json make_node_report(const pb::NodeInventory& inventory) {
+  json node{{"name", inventory.name()}, {"failure_domain", inventory.process().failure_domain()}};
+  for (const pb::DirectoryInventory& directory : inventory.directories()) {
+    const ClusterId cluster_id = directory.cluster().id();
+    node["directories"].push_back(
+        {{"path", directory.path()},
+         {"cluster_id", cluster_id == 0 ? json() : json(format_cluster_id(cluster_id))},
+         {"record_count", directory.records_size()},
+         {"blob_count", directory.blob_digests_size()},
+         {"damaged_blob_count", directory.damaged_blob_count()},
+         {"has_damaged_metadata", directory.has_damaged_metadata()}});
+  }
+  return node;
+}
+
+json make_recovery_report(const RecoveryPlan& plan,
+                          const std::vector<pb::NodeInventory>& inventories) {
+  json report{{"cluster_id", format_cluster_id(plan.identity.id())},
+              {"absent_nodes", plan.absent_names},
+              {"runs", json::array()},
+              {"lost_runs", json::array()}};
+  for (const auto& inventory : inventories) report["nodes"].push_back(make_node_report(inventory));
+  int deleted_count = 0;
+  for (const RecoveredRun& run : plan.runs) {
+    if (run.value.summary().is_deleted()) {
+      ++deleted_count;
+    } else if (run.value.has_definition()) {
+      report["runs"].push_back(make_run_report(run));
+    } else {
+      report["lost_runs"].push_back(run.value.summary().run_id());
+    }
+  }
+  report["deleted_run_count"] = deleted_count;
+  return report;
+}
+
+std::string format_directory_table(const json& nodes) {
+  std::vector<std::vector<std::string>> rows{
+      {"NODE", "FORMER CLUSTER", "METADATA", "RECORDS", "BLOBS", "DAMAGED BLOBS", "DIRECTORY"}};
+  for (const json& node : nodes) {
+    for (const json& directory : node.at("directories")) {
+      const json& cluster_id = directory.at("cluster_id");
+      rows.push_back({node.at("name"),
+                      cluster_id.is_null() ? "none" : cluster_id.get<std::string>(),
+                      directory.at("has_damaged_metadata") ? "damaged" : "intact",
+                      directory.at("record_count").dump(), directory.at("blob_count").dump(),
+                      directory.at("damaged_blob_count").dump(), directory.at("path")});
+    }
+  }
+  return format_table(rows);
+}
+
+std::string format_recovery_report(const json& report) {
+  std::string text = format_directory_table(report.at("nodes")) +
+                     format_run_table(report.at("runs")) +
+                     fmt::format("\n\n{} runs are kept, {} stay deleted, and {} are lost.",
+                                 report.at("runs").size(), report.at("deleted_run_count").dump(),
+                                 report.at("lost_runs").size());
+  if (const std::vector<std::string> run_ids = report.at("lost_runs"); !run_ids.empty()) {
+    text += fmt::format("\nNo directory has the records of: {}.", fmt::join(run_ids, ", "));
+  }
+  if (const std::vector<std::string> names = report.at("absent_nodes"); !names.empty()) {
+    text += fmt::format(
+        "\nThese nodes are no longer members: {}. Submissions, outcomes and deletions that only "
+        "they have stored are unknown to the new cluster.",
+        fmt::join(names, ", "));
+  }
+  std::set<std::string> domains;
+  for (const json& node : report.at("nodes")) domains.insert(node.at("failure_domain"));
+  if (domains.size() < kRequiredCopyCount) {
+    text += "\nOne failure domain is left. No slice is saved until you add a node in another.";
+  }
+  return text;
+}
+
+}  // namespace parareal::cli

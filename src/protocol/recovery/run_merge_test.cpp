@@ -1,0 +1,111 @@
+#include "protocol/recovery/run_merge.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace parareal {
+namespace {
+
+class RunMergeTest : public testing::Test {
+ protected:
+  static pb::Register make_register(uint64_t version, pb::RunState state = pb::RUN_STATE_RUNNING) {
+    pb::Register value;
+    value.mutable_summary()->set_version(version);
+    value.mutable_summary()->set_state(state);
+    value.mutable_definition()->mutable_job()->mutable_problem()->set_slice_count(2);
+    return value;
+  }
+
+  pb::StoredRecord& add_record(const pb::Register& decided, const std::vector<int>& slice_indexes,
+                               int generation = 0) {
+    pb::DirectoryInventory::Record& record = records_.emplace_back();
+    for (const int index : slice_indexes) {
+      record.add_slices()->mutable_certificate()->set_slice_index(index);
+    }
+    *record.mutable_stored()->mutable_decided() = decided;
+    evidence_.generations_and_records.emplace_back(generation, &record);
+    return *record.mutable_stored();
+  }
+
+  void add_vote(const pb::Register& value, uint64_t round) {
+    pb::AcceptorState& acceptor =
+        *add_record(make_register(value.summary().version() - 1), {0, 1}).mutable_acceptor();
+    *acceptor.mutable_accepted_value() = value;
+    acceptor.mutable_accepted()->set_round(round);
+  }
+
+  pb::RunSummary& add_summary(const pb::Register& value) {
+    pb::RunSummary& summary = summaries_.emplace_back(value.summary());
+    evidence_.generations_and_summaries.emplace_back(0, &summary);
+    return summary;
+  }
+
+  RecoveredRun merge_evidence() const { return merge_run(evidence_, /*wall_time_ms=*/1); }
+  pb::RunState get_merged_state() const { return merge_evidence().value.summary().state(); }
+
+ private:
+  std::deque<pb::DirectoryInventory::Record> records_;
+  std::deque<pb::RunSummary> summaries_;
+  RunEvidence evidence_;
+};
+
+TEST_F(RunMergeTest, AcceptedCreationIsKept) {
+  add_vote(make_register(1), 1);
+  EXPECT_TRUE(merge_evidence().value.has_definition());
+}
+
+TEST_F(RunMergeTest, HighestBallotWinsUnlessItsVersionWasDecidedOtherwise) {
+  add_vote(make_register(2, pb::RUN_STATE_CANCELLED), 1);
+  add_vote(make_register(2, pb::RUN_STATE_COMPLETE), 3);
+  add_vote(make_register(2, pb::RUN_STATE_CANCELLED), 2);
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_COMPLETE);
+  add_summary(make_register(2));
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_RUNNING);
+}
+
+TEST_F(RunMergeTest, RunIsCompleteOnlyWithAllCertificates) {
+  add_summary(make_register(2, pb::RUN_STATE_COMPLETE));
+  add_record(make_register(1), {0});
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_RUNNING);
+  EXPECT_TRUE(merge_evidence().is_reopened);
+  add_record(make_register(1), {1});
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_COMPLETE);
+}
+
+TEST_F(RunMergeTest, CancellationInACatalogIsKept) {
+  add_record(make_register(1), {0});
+  add_summary(make_register(2, pb::RUN_STATE_CANCELLED));
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_CANCELLED);
+}
+
+TEST_F(RunMergeTest, RecordLostIsNoOutcome) {
+  pb::Register lost = make_register(5, pb::RUN_STATE_FAILED);
+  lost.mutable_failure()->set_code("record_lost");
+  add_record(lost, {0});
+  add_summary(lost);
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_RUNNING);
+  add_record(make_register(2, pb::RUN_STATE_CANCELLED), {0});
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_CANCELLED);
+}
+
+TEST_F(RunMergeTest, DeletionHoldsUnlessALaterClusterHasTheRun) {
+  add_summary(make_register(3, pb::RUN_STATE_COMPLETE)).set_is_deleted(true);
+  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  EXPECT_TRUE(merge_evidence().value.summary().is_deleted());
+  add_record(make_register(3, pb::RUN_STATE_COMPLETE), {0, 1}, /*generation=*/1);
+  EXPECT_FALSE(merge_evidence().value.summary().is_deleted());
+}
+
+TEST_F(RunMergeTest, CertificatesOfAnotherJobAreLeftOut) {
+  pb::Register other = make_register(2, pb::RUN_STATE_COMPLETE);
+  other.mutable_definition()->mutable_job()->mutable_problem()->set_step_count(7);
+  add_record(other, {0, 1});
+  add_record(make_register(1), {0}, /*generation=*/1);
+  const RecoveredRun run = merge_evidence();
+  EXPECT_EQ(run.slices.size(), 1);
+  EXPECT_TRUE(run.has_other_job);
+}
+
+}  // namespace
+}  // namespace parareal
