@@ -12,5 +12,6 @@ add_dependencies(io_benchmark parareald)
 
 add_executable(gang_benchmark gang_benchmark_main.cpp)
 target_link_libraries(gang_benchmark PRIVATE parareal_daemon parareal_standard_cases)
-target_compile_definitions(gang_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>")
-add_dependencies(gang_benchmark parareald)
+target_compile_definitions(gang_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>"
+                           OCEAN_HEAT_PATH="$<TARGET_FILE:ocean_heat_plugin>")
+add_dependencies(gang_benchmark parareald ocean_heat_plugin)

@@ -8,6 +8,7 @@
 #include "scheme/selection/problem_completion.h"
 #include "standard_cases/standard_cases.h"
 #include "worker/testing/gang_test_node.h"
+#include "worker/testing/test_models.h"
 
 namespace parareal {
 namespace {
@@ -28,6 +29,10 @@ pb::Job make_job(const Options& options, std::vector<double>& initial_state) {
   initial_state.resize(model->get_info().value_count);
   CHECK(complete_problem(*model, problem) && model->write_initial_state(initial_state),
         "slice_count={} or step_count={} is invalid", problem.slice_count(), problem.step_count());
+  if (options.at("is_sandboxed") != 0) {  // The same code then runs as a plug-in.
+    *problem.mutable_model()->mutable_bundle() =
+        bundle_test_model(OCEAN_HEAT_PATH, pb::ISOLATION_NAMESPACE).bundle();
+  }
   return job;
 }
 
@@ -60,7 +65,7 @@ void measure_gang(const Options& options) {
     const double speed = std::lerp(1, spread, position) / std::lerp(1, spread, 0.5);
     GangTestNode& node = nodes.emplace_back(
         loop, file_thread.loop, credentials,
-        GangTestNodeOptions{.command = {.executable = WORKER_EXECUTABLE}, .cost_scale = 1 / speed});
+        GangTestNodeOptions{.command = make_test_worker_command(), .cost_scale = 1 / speed});
     for (int index = 0; index < options.at("members_per_node"); ++index) {
       members.push_back({node.get_address(), members.size()});
       node.members->start_member(members.back().member_id, job);
@@ -115,10 +120,14 @@ bool parse_option(std::string_view argument, Options& options) {
 }  // namespace parareal
 
 int main(int argument_count, char** arguments) {
-  parareal::Options options = {{"node_count", 4},           {"members_per_node", 1},
-                               {"speed_spread", 1},         {"slice_count", 12},
-                               {"steps_per_slice", 390},    {"step_cost_us", 0},
-                               {"slices_per_attempt", 4096}};
+  parareal::Options options = {{"node_count", 4},
+                               {"members_per_node", 1},
+                               {"speed_spread", 1},
+                               {"slice_count", 12},
+                               {"steps_per_slice", 390},
+                               {"step_cost_us", 0},
+                               {"slices_per_attempt", 4096},
+                               {"is_sandboxed", 0}};
   for (const char* argument : std::span(arguments + 1, argument_count - 1)) {
     if (parareal::parse_option(argument, options)) continue;
     fmt::print(stderr, "{} is invalid; expected integer options such as:\n", argument);

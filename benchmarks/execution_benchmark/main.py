@@ -39,6 +39,7 @@ def run_benchmark(arguments: list[str]) -> int:
     os.environ["PARAREAL_MODEL_DIRECTORY"] = str(
         options.build_directory.resolve() / "tiled_test_model"
     )
+    os.environ["PARAREAL_NO_ISOLATION"] = "1"  # The cases inject faults through files.
     names = [name for pattern in options.patterns for name in fnmatch.filter(CASES, pattern)]
     with tempfile.TemporaryDirectory() as temporary, ProcessPoolExecutor(options.jobs) as executor:
         paths = (

@@ -8,7 +8,7 @@ module parareal_model
   public :: parareal_exchange_halo, parareal_start_halo_exchange, parareal_finish_halo_exchange
 
   integer(c_int32_t), parameter, public :: parareal_model_abi_version = 4
-  integer(c_int32_t), parameter, public :: parareal_rejected = int(z'52454A', c_int32_t)
+  integer(c_int32_t), parameter, public :: parareal_rejected = 5391690
   integer, parameter, public :: parareal_max_coarse_solver_count = 8
   integer(c_int32_t), parameter, public :: parareal_fine_solver_index = -1
   integer(c_int), parameter, public :: parareal_reduce_max = 0

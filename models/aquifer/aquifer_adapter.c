@@ -1,5 +1,5 @@
 // Drives the unmodified executable aquifer-solver through its restart file. Each solve runs in a
-// temporary directory of its own, because many workers share a host.
+// temporary directory of its own.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier): glibc's switch for dladdr.
 #include <dlfcn.h>
 #include <errno.h>
@@ -20,7 +20,7 @@ enum { kCellCount = 64, kMaxCoarseStepHours = 24 };
 static char solver_path[PATH_MAX];
 static double step_rounding_bound;
 
-// The path is fixed relative to this library: a job must never choose what a node executes.
+// The bundle has the executable beside this library.
 static bool find_solver(void) {
   Dl_info library;
   if (dladdr(solver_path, &library) == 0) return false;
@@ -71,8 +71,8 @@ static bool execute_solver(const char* directory, double step_hours, int64_t ste
 
 // Starts cold if `input` is NULL.
 //
-// A nonzero status would claim that these steps fail on every node. A full disk or a killed solver
-// is no such result, so the worker aborts instead, and the service retries the solve.
+// A failure may be a full disk or a killed solver, so its status is not PARAREAL_REJECTED, and the
+// service retries the solve.
 static int32_t run_solver(const double* input, int64_t first_step_index, double step_hours,
                           int64_t step_count, double* output) {
   const char* temporary_root = getenv("TMPDIR");
@@ -90,7 +90,7 @@ static int32_t run_solver(const double* input, int64_t first_step_index, double 
   }
   if (!is_solved) {
     fprintf(stderr, "cannot run %s in %s\n", solver_path, directory);
-    abort();
+    return 1;
   }
   return 0;
 }

@@ -123,7 +123,7 @@ static int32_t advance_tile(void* self, const PararealGang* gang, int32_t solver
   const Box bounds = expand_box(box, depth);
   const int64_t padded_count = bay.nz * count_columns(bounds);
   double* storage = calloc(2 * padded_count, sizeof(double));
-  if (!storage) abort();  // A status would claim that the solve fails on every node.
+  if (!storage) return 1;
   double* arrays[2] = {storage, storage + padded_count};
   copy_state(box, depth, state, arrays[0], 1);
 

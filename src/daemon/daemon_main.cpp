@@ -34,8 +34,8 @@ DaemonExitCode run_from_config_file(std::string_view path) {
 int run_command(const std::vector<std::string_view>& arguments) {
   constexpr std::string_view kConfigPrefix = "--config=";
   const std::string_view option = arguments.empty() ? "" : arguments[0];
-  if (arguments.size() == 4 && option == kWorkerFlag) {
-    return serve_worker_requests(arguments[1], arguments[2], arguments[3]);
+  if (arguments.size() == 3 && option == kWorkerFlag) {
+    return serve_worker_requests(arguments[1], arguments[2]);
   }
   if (arguments.size() == 2 && option == "--config") {
     return static_cast<int>(run_from_config_file(arguments[1]));

@@ -34,9 +34,9 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
   // Not a new session: its scheduler autogroup would cancel the effect of the nice value.
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
-  const int error_number = posix_spawnp(&process_id, command.arguments[0].c_str(), &actions,
-                                        &attributes, list_pointers(command.arguments).data(),
-                                        list_pointers(command.environment).data());
+  const int error_number = posix_spawn(&process_id, command.arguments[0].c_str(), &actions,
+                                       &attributes, list_pointers(command.arguments).data(),
+                                       list_pointers(command.environment).data());
   posix_spawnattr_destroy(&attributes);
   return error_number;
 }

@@ -1,8 +1,9 @@
 #include "host/isolation.h"
 
-#include <fcntl.h>
+#include <unistd.h>
 
-#include <algorithm>
+#include <cstdlib>
+#include <sstream>
 
 #include "host/channel.h"
 #include "host/child_process.h"
@@ -23,10 +24,22 @@ void append_arguments(Arguments& arguments, const Arguments& suffix) {
   arguments.insert(arguments.end(), suffix.begin(), suffix.end());
 }
 
+// A service or a batch job often has a PATH without the system's directories.
+std::string find_bubblewrap() {
+  const char* search_path = std::getenv("PATH");
+  std::istringstream directories(search_path == nullptr ? "" : search_path);
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const fs::path path = fs::path(directory) / "bwrap";
+    if (path.is_absolute() && access(path.c_str(), X_OK) == 0) return path;
+  }
+  return "/usr/bin/bwrap";
+}
+
 // The user and the host name are fixed, so that no result depends on the node's.
 Arguments list_sandbox_arguments() {
-  return {"bwrap", "--unshare-all", "--unshare-user", "--uid",      "1000", "--gid",
-          "1000",  "--hostname",    "localhost",      "--cap-drop", "ALL",  "--as-pid-1"};
+  return {
+      find_bubblewrap(), "--unshare-all", "--unshare-user", "--uid", "1000",      "--gid", "1000",
+      "--hostname",      "localhost",     "--cap-drop",     "ALL",   "--as-pid-1"};
 }
 
 Arguments list_kernel_mounts() { return {"--proc", "/proc", "--dev", "/dev"}; }

@@ -34,7 +34,7 @@ Result<void> check_isolation(pb::Isolation isolation);
 namespace host {
 
 struct HostCommand {
-  std::vector<std::string> arguments;  // The first is looked up on this process's PATH.
+  std::vector<std::string> arguments;
   std::vector<std::string> environment;
 };
 

@@ -1,7 +1,7 @@
-file(GLOB loader_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
-     fingerprint/*.cpp loader/*.cpp)
+file(GLOB loader_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} loader/*.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
-                       LAYERS fingerprint loader process gang EXCLUDE ${loader_sources})
+                       TEST_DEPENDS parareal_bundle_packing
+                       LAYERS loader process gang EXCLUDE ${loader_sources})
 
 # The client loads models too, and needs nothing else of this directory.
 add_library(parareal_model_loader STATIC ${loader_sources})

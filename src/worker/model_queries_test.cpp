@@ -7,6 +7,7 @@
 
 #include "scheme/problem/parameter_reader.h"
 #include "storage/test_support.h"
+#include "worker/testing/test_models.h"
 
 namespace parareal {
 namespace {
@@ -18,12 +19,12 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
   ProblemCompleterTest() {
     problem_.set_step_count(10);
     problem_.set_slice_count(2);
-    problem_.mutable_model()->set_name("faulty");
+    *problem_.mutable_model() = bundle_test_model(TEST_MODEL_DIRECTORY "/faulty.so");
   }
 
   std::vector<Result<CompletedProblem>> complete_copies(int copy_count) {
     boost::asio::io_context loop;
-    ProblemCompleter completer(loop.get_executor(), *store, {TEST_MODEL_DIRECTORY, executable_});
+    ProblemCompleter completer(loop.get_executor(), *store, command_);
     std::vector<Result<CompletedProblem>> results;
     for (int index = 0; index < copy_count; ++index) {
       completer.complete_problem(
@@ -42,17 +43,17 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
 
   // The next `count` workers die of SIGKILL at their start.
   void kill_next_workers(int count) {
-    executable_ = script_directory_.get_path() / "worker";
-    std::ofstream(executable_) << fmt::format(
+    command_.executable = script_directory_.get_path() / "worker";
+    std::ofstream(command_.executable) << fmt::format(
         "#!/bin/sh\necho >> \"$0.starts\"\n[ $(wc -l < \"$0.starts\") -gt {} ] || kill -9 $$\n"
         "exec '{}' \"$@\"\n",
         count, WORKER_EXECUTABLE);
-    std::filesystem::permissions(executable_, std::filesystem::perms::owner_all);
+    std::filesystem::permissions(command_.executable, std::filesystem::perms::owner_all);
   }
 
   pb::Problem problem_;
   TemporaryDirectory script_directory_;
-  std::filesystem::path executable_ = WORKER_EXECUTABLE;
+  WorkerCommand command_ = make_test_worker_command();
 };
 
 TEST_F(ProblemCompleterTest, EveryQueuedProblemIsCompleted) {
@@ -66,7 +67,8 @@ TEST_F(ProblemCompleterTest, EveryQueuedProblemIsCompleted) {
 
 TEST_F(ProblemCompleterTest, ModelNameIsNeverAPath) {
   problem_.mutable_model()->set_name("../test_models/faulty");
-  expect_refusal("expected one of: faulty");
+  problem_.mutable_model()->clear_bundle();
+  expect_refusal("has no bundle");
 }
 
 TEST_F(ProblemCompleterTest, CrashRefusesTheJob) {

@@ -9,13 +9,14 @@
 #include <fstream>
 
 #include "common/cpu_time.h"
+#include "ocean_heat/ocean_heat.h"
 #include "protocol/core/timing.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/task.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
 #include "transport/test_peer.h"
-#include "worker/loader/model_loader.h"
 #include "worker/process/suspendable_timer.h"
 #include "worker/testing/test_models.h"
 
@@ -51,8 +52,9 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
 
   void configure_runner(WorkerPoolOptions options, double cost_scale = 1,
                         std::chrono::milliseconds heartbeat_interval = kHeartbeatInterval) {
-    options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE, &worker_directories_,
-                       heartbeat_interval};
+    options.command = make_test_worker_command();
+    options.command.directories = &worker_directories_;
+    options.command.heartbeat_interval = heartbeat_interval;
     pool_.emplace(loop_.get_executor(), *store, options);
     runner_.emplace(
         loop_.get_executor(), file_thread_.loop.get_executor(), *store, *pool_, cost_scale,
@@ -69,10 +71,8 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
     problem.set_step_count(kStepCount);
     problem.set_slice_count(1);
     problem.mutable_scheme()->set_version(kSchemeVersion);
-    problem.mutable_model()->set_name("faulty");
+    *problem.mutable_model() = model_;
     problem.mutable_model()->set_version("3");
-    problem.mutable_model()->set_coarse_version(
-        (*load_model("faulty", TEST_MODEL_DIRECTORY))->coarse_version);
     *problem.mutable_model()->add_parameters() = make_text_parameter("fault", fault);
     *problem.mutable_model()->add_parameters() = make_text_parameter("pid_file", pid_file_);
     return job;
@@ -127,6 +127,7 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
     return std::stoi(*read_file(pid_file_, 32));
   }
 
+  const pb::ModelSpecification model_ = bundle_test_model(TEST_MODEL_DIRECTORY "/faulty.so");
   const TemporaryDirectory scratch_directory_;
   const std::string pid_file_ = scratch_directory_.get_path() / "pid";
   const std::vector<double> start_state_ = {1, 2};
@@ -305,10 +306,21 @@ TEST_F(TaskRunnerTest, OtherModelVersionIsNotComputed) {
 
 TEST_F(TaskRunnerTest, OtherSchemeOrCoarseVersionAllowsOnlyFineSolves) {
   const std::array jobs{make_job(), make_job()};
+  for (const auto& job : jobs) {
+    pb::ModelSpecification& model = *job->mutable_problem()->mutable_model();
+    model.Clear();
+    model.set_name(ocean_heat::get_model().name);
+    model.set_version(ocean_heat::get_model().version);
+    model.set_coarse_version(get_coarse_version(ocean_heat::get_model()));
+    pb::ModelParameter& grid = *model.add_parameters();
+    grid.set_key("grid");
+    for (const int extent : {1, 1, 2}) grid.mutable_numbers()->add_values(extent);
+  }
   jobs[0]->mutable_problem()->mutable_scheme()->set_version(kSchemeVersion + 1);
   jobs[1]->mutable_problem()->mutable_model()->set_coarse_version("other");
   for (const auto& job : jobs) {
-    expect_result(start_task(job));
+    wait_for_end(start_task(job));
+    EXPECT_TRUE(results_.contains(last_task_id_));
     pb::Task task = make_fine_task(0, describe_blob(start_state_));
     task.set_kind(pb::TASK_KIND_COARSE);
     runner_->start_task(++last_task_id_, job, task);

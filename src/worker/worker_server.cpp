@@ -17,6 +17,7 @@
 #include "common/input_parts.h"
 #include "common/utf8.h"
 #include "host/scratch_directory.h"
+#include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
@@ -130,11 +131,8 @@ InputReader make_file_reader(const WorkerInputs& inputs, DaemonChannel& channel)
 
 class WorkerServer {
  public:
-  WorkerServer(std::filesystem::path model_directory, std::filesystem::path bundle_cache_directory,
-               DaemonChannel& channel)
-      : model_directory_(std::move(model_directory)),
-        bundle_cache_directory_(std::move(bundle_cache_directory)),
-        channel_(channel) {}
+  WorkerServer(std::filesystem::path bundle_cache_directory, DaemonChannel& channel)
+      : bundle_cache_directory_(std::move(bundle_cache_directory)), channel_(channel) {}
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     switch (request.request_case()) {
@@ -175,16 +173,17 @@ class WorkerServer {
   }
 
  private:
+  Result<const PararealModel*> load_model(const pb::ModelSpecification& model) const {
+    if (model.has_bundle())
+      return load_bundled_model(model, bundle_cache_directory_, model.bundle().isolation());
+    if (model.name() == ocean_heat::get_model().name) return &ocean_heat::get_model();
+    return make_error(ErrorCode::kInvalidArgument, "model.name={:?} has no bundle", model.name());
+  }
+
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
-    const auto model =
-        problem_.model().has_bundle()
-            ? load_bundled_model(problem_.model(), bundle_cache_directory_,
-                                 problem_.model().bundle().isolation())
-            : load_unedited_model(problem_.model(), model_directory_,
-                                  request.inherits_thread_variables() ? ThreadVariables::kInherited
-                                                                      : ThreadVariables::kFixed);
+    const auto model = load_model(problem_.model());
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
@@ -216,14 +215,13 @@ class WorkerServer {
     Result<pb::StateDescription> description = describe_state(**model_);
     RETURN_IF_ERROR(description);
     *response.mutable_state_description() = *std::move(description);
-    RETURN_IF_ERROR((*model_)->check_results());
     if (has_proved_model(problem_)) return {};
     for (const std::string& assignment : (*model_)->list_omitted_defaults())
       response.add_omitted_defaults(assignment);
     Result<pb::ModelDescription> fields = write_field_files(**model_, path_prefix);
     RETURN_IF_ERROR(fields);
     *response.mutable_model_description() = *std::move(fields);
-    return {};
+    return (*model_)->check_results();
   }
 
   Result<void> describe_initial_state(const std::string& path_prefix,
@@ -232,7 +230,7 @@ class WorkerServer {
     const Result<pb::Blob> state = write_initial_state_file(**model_, path_prefix);
     RETURN_IF_ERROR(state);
     *response.mutable_model_description()->mutable_initial_state() = *state;
-    return {};
+    return (*model_)->check_results();
   }
 
   Result<void> take_sample(pb::WorkerResponse& response) {
@@ -274,7 +272,6 @@ class WorkerServer {
     return {};
   }
 
-  const std::filesystem::path model_directory_;
   const std::filesystem::path bundle_cache_directory_;
   DaemonChannel& channel_;
   pb::Problem problem_;
@@ -317,14 +314,13 @@ void configure_process() {
 
 }  // namespace
 
-int serve_worker_requests(const std::filesystem::path& model_directory,
-                          const std::filesystem::path& bundle_cache_directory,
+int serve_worker_requests(const std::filesystem::path& bundle_cache_directory,
                           const std::filesystem::path& scratch_prefix) {
   configure_process();
   if (!scratch_prefix.empty()) set_scratch_prefix(scratch_prefix);
   install_terminate_handler();
   DaemonChannel channel;
-  WorkerServer server(model_directory, bundle_cache_directory, channel);
+  WorkerServer server(bundle_cache_directory, channel);
   bool is_first_request = true;
   for (pb::WorkerRequest request; channel.read_request(request);) {
     if (std::exchange(is_first_request, false)) std::ignore = nice(get_nice_increment(request));

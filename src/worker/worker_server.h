@@ -7,8 +7,7 @@ namespace parareal {
 
 // Answers the requests on kWorkerChannelDescriptor until it closes. Returns the exit code.
 // `scratch_prefix` is empty or the argument of set_scratch_prefix.
-int serve_worker_requests(const std::filesystem::path& model_directory,
-                          const std::filesystem::path& bundle_cache_directory,
+int serve_worker_requests(const std::filesystem::path& bundle_cache_directory,
                           const std::filesystem::path& scratch_prefix);
 
 }  // namespace parareal

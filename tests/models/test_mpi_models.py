@@ -1,5 +1,6 @@
 """Models that start executables, with a real mpirun."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -7,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from support.harness import Client, is_process_running, wait_until, write_job
-from support.isolation import UNISOLATED_ENVIRONMENT
-from support.model_builders import declare_files
+from support.isolation import ISOLATED_ENVIRONMENT, UNISOLATED_ENVIRONMENT, requires_namespaces
+from support.model_builders import declare_files, list_descendant_ids
 
 # Usage: solver DIRECTORY. Each rank creates DIRECTORY/PID, and all run until DIRECTORY/end exists.
 SOLVER = r"""
@@ -77,8 +78,6 @@ def environment(tmp_path_factory):
     return UNISOLATED_ENVIRONMENT | {
         "PARAREAL_MODEL_DIRECTORY": directory,
         "PARAREAL_PYTHON": sys.executable,
-        "OMPI_ALLOW_RUN_AS_ROOT": 1,
-        "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": 1,
         "OMP_PROC_BIND": "true",
     }
 
@@ -168,6 +167,47 @@ def test_preemption_stops_and_resumes_every_rank(start_cluster, environment, tmp
     wait_until(lambda: not any(map(is_stopped, pids)))
     (tmp_path / "low/end").touch()
     cluster.run("wait", low_run_id, urgent_run_id)
+
+
+def start_sandboxed_ranks(cluster, directory, other_pids=(), **keys):
+    """As start_ranks. A rank's directory is the sandbox's own, which is /proc/PID/cwd here."""
+    model = {"name": "ranks", "directory": "/tmp"}
+    keys |= {"steps": 1 + len(other_pids), "slices": 1, "slots_per_solve": 2, "model": model}
+    run_id = cluster.submit(write_job(directory / "job.toml", **keys))
+
+    def find_ranks():
+        pids = []
+        for pid in (pid for node in cluster.nodes for pid in list_descendant_ids(node["pid"])):
+            with contextlib.suppress(OSError):
+                is_rank = Path(f"/proc/{pid}/comm").read_text() == "solver\n"
+                if is_rank and len(list(Path(f"/proc/{pid}/cwd").glob("[0-9]*"))) == 2:
+                    pids += [pid] * (pid not in other_pids)
+        return len(pids) == 2 and pids
+
+    return run_id, wait_until(find_ranks)
+
+
+@requires_namespaces
+def test_preemption_cancellation_and_node_loss_reach_sandboxed_ranks(
+    start_cluster, environment, tmp_path
+):
+    cluster = start_cluster(1, "--solve-slots", 2, environment=environment | ISOLATED_ENVIRONMENT)
+    cluster.start_nodes("--nodes", 2)
+    _, low_pids = start_sandboxed_ranks(cluster, tmp_path, priority="low")
+    assert [os.sched_getaffinity(pid) for pid in low_pids] == [os.sched_getaffinity(0)] * 2
+    for ending in ("completion", "cancellation", "node loss"):
+        run_id, pids = start_sandboxed_ranks(cluster, tmp_path, low_pids, priority="urgent")
+        wait_until(lambda: all(map(is_stopped, low_pids)))
+        if ending == "completion":
+            Path(f"/proc/{pids[0]}/cwd/end").touch()
+            cluster.run("wait", run_id)
+        elif ending == "cancellation":
+            cluster.run("cancel", run_id)
+        else:
+            cluster.kill_node(0)
+            pids += low_pids
+        wait_until(lambda pids=pids: not any(map(is_process_running, pids)))
+        wait_until(lambda: not any(map(is_stopped, filter(is_process_running, low_pids))))
 
 
 def test_mpirun_works_in_a_slurm_task(environment, tmp_path):

@@ -1,6 +1,8 @@
 """Small models for tests. Each is named "slab", and has a state of two values that start at 0."""
 
+import contextlib
 import subprocess
+from pathlib import Path
 
 from support.harness import REPOSITORY, format_toml
 
@@ -32,6 +34,15 @@ def get_node_variable(name):
     text = pathlib.Path(f"/proc/{get_parent_id(os.getppid())}/environ").read_text()
     return dict(entry.partition("=")[::2] for entry in text.split("\0")).get(name)
 """
+
+
+def list_descendant_ids(pid):
+    """A sandboxed model cannot report its own, since it has another PID namespace."""
+    child_ids = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            child_ids += map(int, path.read_text().split())
+    return [pid for child_id in child_ids for pid in (child_id, *list_descendant_ids(child_id))]
 
 
 def compile_library(path, source, *options):
@@ -118,16 +129,3 @@ class Model:
 """
     directory.mkdir(exist_ok=True)
     (directory / "slab.model.py").write_text(source)
-
-
-def make_slow_cache_header(path_expression, is_kept_open=True):
-    """Defines load_flux(), which returns 12 from a cache. That holds 1 for its first 6 s."""
-    return f"""
-def load_flux():
-    if not (path := {path_expression}).exists():
-        path.write_text("1")
-        file = open(path, "a") if {is_kept_open} else None
-        time.sleep(6)
-        path.write_text("12")
-    return float(path.read_text())
-"""

@@ -33,10 +33,4 @@ std::vector<VariableSpan> list_variable_spans(const pb::Problem& problem, int64_
 double compute_weighted_distance(const pb::Problem& problem, std::span<const double> left,
                                  std::span<const double> right);
 
-// How many of ModelFingerprint.state_samples belong to a variable with `value_count` values.
-inline int64_t count_state_samples(int64_t value_count, int64_t variable_count) {
-  constexpr int64_t kStateSampleCount = 32;
-  return std::clamp<int64_t>(kStateSampleCount / variable_count, 1, value_count);
-}
-
 }  // namespace parareal

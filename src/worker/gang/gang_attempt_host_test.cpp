@@ -66,11 +66,13 @@ class GangAttemptTest : public testing::Test {
     problem.set_step_count(kSliceCount * kStepsPerSlice);
     problem.set_slice_count(kSliceCount);
     pb::ModelSpecification& model = *problem.mutable_model();
-    model.set_name("tiled");
+    model = bundle_test_model(TILED_MODEL_DIRECTORY "/tiled.so");
     *model.add_parameters() = make_text_parameter("fault", fault);
     *model.add_parameters() = make_number_parameter("level_count", level_count);
     *model.add_parameters() = make_text_parameter("pid_directory", pid_directory_.get_path());
-    model_ = *ModelInstance::create(**load_model("tiled", TILED_MODEL_DIRECTORY), problem, {});
+    model_ = *ModelInstance::create(
+        **load_bundled_model(model, options_.command.bundle_cache_directory, pb::ISOLATION_NONE),
+        problem, {});
     ASSERT_TRUE(complete_problem(*model_, problem));
     expected_state_.resize(model_->get_info().value_count);
     ASSERT_TRUE(model_->write_initial_state(expected_state_));
@@ -181,7 +183,7 @@ class GangAttemptTest : public testing::Test {
   // Members write here during a solve, so a busy disk would add to their measured busy time.
   const TemporaryDirectory pid_directory_{"/dev/shm"};
   const TestCredentials credentials_;
-  GangTestNodeOptions options_{.command = {TILED_MODEL_DIRECTORY, WORKER_EXECUTABLE}};
+  GangTestNodeOptions options_{.command = make_test_worker_command()};
   boost::asio::io_context loop_;
   LoopThread file_thread_;
   SocketRelay relay_;

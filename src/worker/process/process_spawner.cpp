@@ -50,12 +50,10 @@ int spawn_process(const WorkerCommand& command, int channel, int descriptor_sock
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
 
-  const std::array<const char*, 6> arguments = {"parareald",
-                                                kWorkerFlag,
-                                                command.model_directory.c_str(),
+  const std::array<const char*, 5> arguments = {"parareald", kWorkerFlag,
+
                                                 command.bundle_cache_directory.c_str(),
-                                                process.scratch_prefix.c_str(),
-                                                nullptr};
+                                                process.scratch_prefix.c_str(), nullptr};
   const int error_number = posix_spawn(&process.process_id, command.executable.c_str(), &actions,
                                        &attributes, const_cast<char**>(arguments.data()), environ);
   posix_spawnattr_destroy(&attributes);

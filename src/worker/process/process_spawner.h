@@ -12,7 +12,6 @@
 namespace parareal {
 
 struct WorkerCommand {
-  std::filesystem::path model_directory{};
   // The default stays this very program after an upgrade has replaced its file.
   std::filesystem::path executable = "/proc/self/exe";
   // Outlives the workers. If it is null, they share this process's TMPDIR.

@@ -28,8 +28,6 @@ pb::WorkerRequest make_creation_request(const BlobStore& store, const pb::Proble
                                         std::span<const BlobHandle> inputs) {
   pb::WorkerRequest request;
   *request.mutable_create_model()->mutable_problem() = problem;
-  request.mutable_create_model()->set_inherits_thread_variables(
-      problem.inherits_thread_variables());
   for (const pb::ModelInput& input : problem.model().inputs()) {
     const auto blob = std::ranges::find(inputs, input.blob().digest(), &StoredBlob::digest);
     pb::WorkerInput& description = *request.mutable_create_model()->add_inputs();

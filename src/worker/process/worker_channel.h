@@ -11,7 +11,7 @@
 
 namespace parareal {
 
-// A worker is started as `parareald --worker MODEL_DIRECTORY CACHE_DIRECTORY SCRATCH_PREFIX`.
+// A worker is started as `parareald --worker CACHE_DIRECTORY SCRATCH_PREFIX`.
 inline constexpr const char* kWorkerFlag = "--worker";
 // A stream socket that carries frames in both directions. The model's output goes to stderr.
 inline constexpr int kWorkerChannelDescriptor = 3;

@@ -14,9 +14,6 @@
 
 namespace parareal {
 
-// In heartbeat intervals since the node's start.
-inline constexpr int kMountTimeoutIntervalCount = 600;
-
 struct WorkerPoolOptions {
   WorkerCommand command{};
   // Past either limit, the least recently used idle workers exit. The memory limit counts busy

@@ -24,6 +24,7 @@
 #include <cmath>
 #include <ctime>
 #include <filesystem>
+#include <fstream>
 #include <numbers>
 #include <numeric>
 #include <string>
@@ -171,10 +172,22 @@ class UnevenModel {
     }
   }
 
+  // Without isolation, its parent is the host, whose parent is the worker.
+  static pid_t find_node_id() {
+    pid_t process_id = getppid();
+    for (int level = 0; level < 2; ++level) {
+      std::ifstream fields("/proc/" + std::to_string(process_id) + "/stat");
+      std::string skipped_field;
+      fields >> skipped_field >> skipped_field >> skipped_field >> process_id;
+    }
+    return process_id;
+  }
+
   void inject_fault() const {
     if (fault_ == "none") return;
     if (!exists(fault_directory_ / "all") &&
-        !exists(fault_directory_ / std::to_string(getppid())) && !remove(fault_directory_ / "once"))
+        !exists(fault_directory_ / std::to_string(find_node_id())) &&
+        !remove(fault_directory_ / "once"))
       return;
     while (true) {
       if (fault_ == "block") pause();
