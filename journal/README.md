@@ -40,6 +40,7 @@ open ones.
 | [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
 | [founding-and-recovery](founding-and-recovery.md) | Who may start a cluster, and how does one continue after a lost majority or a restore? |
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk, or the loss of many machines? |
+| [removal-fence](removal-fence.md) | When may a node leave, and what orders the changes of its mode? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
 | [manifest](manifest.md) | How are trees of files, and data larger than a blob, named and stored? |

@@ -95,3 +95,5 @@ whose holders are only some of them. [hang-38](hang-38-removal-during-an-outage.
 
 **A changed test.** Three of 2,000 simulator seeds requested such a removal beside a destroyed node, and repeated it for ever. The simulated operator
 now follows the error's advice there too, and also removes the destroyed node. No check has changed.
+
+**After 906f353.** These fixes were replaced, and what remained was closed: see [removal-fence](../removal-fence.md).

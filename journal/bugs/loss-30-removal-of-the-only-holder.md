@@ -25,3 +25,5 @@ domain would remove the cause, but changes the records' quorums, and was not att
 
 **Tests.** `tests/cluster/test_removal_sequences.py`, `RemovalTest`, and the expected failure `test_removal_of_the_stopped_only_record_holder_loses_no_run`.
 `test_single_domain_removes_no_running_node_without_a_list` now expects exit code 2 instead of 3: the refusal no longer depends on a list.
+
+**After 906f353.** These fixes were replaced, and what remained was closed: see [removal-fence](../removal-fence.md).

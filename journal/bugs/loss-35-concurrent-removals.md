@@ -25,3 +25,5 @@ Closing these needs consensus on the roster.
 
 **Tests.** `RemovalTest.ConcurrentRemovalsOnDifferentNodesKeepACopyOfEachBlob`, `RemovalTest.RetriesOfOneRemovalDoNotExcludeEachOther`,
 `test_concurrent_removals_on_two_nodes_fail_no_active_run`, and the expected failure in `tests/known_issues/test_delayed_removal.py`.
+
+**After 906f353.** These fixes were replaced, and what remained was closed: see [removal-fence](../removal-fence.md).

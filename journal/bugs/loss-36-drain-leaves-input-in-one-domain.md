@@ -21,3 +21,5 @@ the drain of a node that has a copy but is no holder. `degraded_input_count` sho
 **Tests.** `NearlyFullDomainTest`, and `test_drain_of_stopped_node_keeps_inputs_in_two_failure_domains` as an expected failure.
 
 A test of the fix, run by a model, confirmed its cost on real nodes: a drain stalled although a spare node had space, and blocked another drain. Adding a node ended that.
+
+**After 906f353.** These fixes were replaced, and what remained was closed: see [removal-fence](../removal-fence.md).

@@ -30,3 +30,5 @@ machine and retired disks block the catch-up of a record's latest holders. The s
 Without that, 40 of 1,679 seeds
 failed. Those were not traced; a restart during such an outage is [hang-15](hang-15-dead-holders-dropped.md). Processes are not
 simulated, so they cannot be counted.
+
+**After 906f353.** The simulated operator no longer falls back after a refusal, or awaits delayed requests: see [removal-fence](../removal-fence.md).

@@ -39,6 +39,9 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
       RecordSnapshot snapshot{std::move(value_), {}};
       for (auto& [index, slice] : slices_by_index_) snapshot.slices.push_back(std::move(slice));
       std::exchange(handler_, nullptr)(std::move(snapshot));
+    } else if (lacking_count_ == count_surviving_holders(context_.membership, summary_) &&
+               context_.settled_roster.covers_all_retirements()) {
+      std::exchange(handler_, nullptr)(RecordSnapshot());
     } else if (pending_count_ == 0) {
       std::exchange(handler_, nullptr)(std::nullopt);
     }
@@ -50,6 +53,8 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
     --pending_count_;
     if (reply && is_valid_register(reply->record_sync().decided(), summary_.run_id())) {
       merge_replica(reply->sender().disk_id(), reply->record_sync());
+    } else if (reply && !reply->rumors().runs().empty()) {
+      lacking_count_ += reply->rumors().runs(0).version() == summary_.version();
     }
     advance_calls();
   }
@@ -75,6 +80,7 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
   std::set<uint64_t> answering_disk_ids_;
   std::set<uint64_t> caught_up_disk_ids_;
   int pending_count_ = 0;
+  int lacking_count_ = 0;  // Of the holders that know the summary, but have no replica.
 };
 
 }  // namespace

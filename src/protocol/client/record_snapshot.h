@@ -17,7 +17,8 @@ struct RecordSnapshot {
 
 // `handler` gets the merged replicas of a quorum, or nothing. It runs once, perhaps before the
 // function returns. Holders that have not caught up count only if `requires_catch_up` is false, and
-// then only once all live ones have answered or timed out.
+// then only once all live ones have answered or timed out. The snapshot is empty if every replica
+// is lost.
 void read_record_snapshot(NodeContext& context, const pb::RunSummary& summary,
                           bool requires_catch_up,
                           std::function<void(std::optional<RecordSnapshot>)> handler);

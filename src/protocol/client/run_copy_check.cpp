@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/placement/placement.h"
-#include "protocol/record/record_state.h"
 #include "protocol/slices/slice_replicator.h"
 
 namespace parareal {
@@ -42,12 +41,7 @@ bool RunCopyCheck::are_witnesses_valid() const {
 
 void RunCopyCheck::read_record() {
   const pb::RunSummary* summary = context_.catalog.find(run_id_);
-  if (!summary) return handle_record(RecordSnapshot());
-  if (summary->is_deleted() || (count_surviving_holders(context_.membership, *summary) == 0 &&
-                                context_.settled_roster.covers_all_retirements())) {
-    witnesses_by_copy_key_.clear();
-    return end_attempt(DepartureObstacle::kNone);
-  }
+  if (!summary || summary->is_deleted()) return handle_record(RecordSnapshot());
   read_record_snapshot(context_, *summary, /*requires_catch_up=*/!departure_.are_lost(),
                        guard_.wrap(std::bind_front(&RunCopyCheck::handle_record, this)));
 }

@@ -368,6 +368,24 @@ TEST(RemovalTest, LostInputPreventsNoRemovalOfARunningNode) {
   wait_until_removed(scenario, {"n1"});
 }
 
+TEST(RemovalTest, LostRecordPreventsNoRemoval) {
+  Scenario scenario({.node_count = 2});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  store_run(scenario);
+  cluster.add_node({.failure_domain = "n1"});
+  scenario.get_loop().run_for(20s);
+  cluster.get_checker().allow_record_loss();
+  stop_nodes(scenario, {"n0", "n1"});
+  for (const int index : {0, 1}) {
+    scenario.get_node(index).get_disk().corrupt_metadata(
+        [](const std::string& key) { return key.starts_with("record/"); });
+    scenario.get_node(index).start();
+  }
+  ASSERT_EQ(scenario.get_status().failure().code(), "record_lost");
+  cluster.wait_until_formed();
+  wait_until_removed(scenario, {"n1"});
+}
+
 TEST(RemovalTest, ModeChangeDuringTheCheckCancelsTheRemoval) {
   for (const pb::NodeMode mode : {pb::NODE_MODE_ACTIVE, pb::NODE_MODE_DRAINING}) {
     Scenario scenario;
@@ -412,7 +430,7 @@ TEST(RemovalTest, DiskLossWhileARecordMovesLosesNoCertificate) {
     });
     cluster.send_request(scenario.get_node(0), make_mode_request("n0", pb::NODE_MODE_DRAINING),
                          [](const pb::ClientResponse&) {});
-    // The new holder learns of the move, but gets no certificates before the loss.
+    // The new holder learns of the move, but gets no certificates until well after the loss.
     cluster.get_network().set_filter([](const NetworkMessage& message) {
       return message.destination_index != 2 ||
              parse_envelope(message).record_sync().slices().empty();
@@ -422,6 +440,7 @@ TEST(RemovalTest, DiskLossWhileARecordMovesLosesNoCertificate) {
     scenario.get_node(1).crash(CrashKind::kPowerLoss);
     scenario.get_node(1).get_disk().restore_image({});
     scenario.get_node(1).start();
+    scenario.get_loop().run_for(30s);
     end_isolation(scenario);
     ASSERT_EQ(scenario.get_status().state(), pb::RUN_STATE_COMPLETE) << to_seconds(delay);
     ASSERT_EQ(scenario.get_violation(), "");
