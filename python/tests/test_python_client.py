@@ -170,6 +170,7 @@ def test_unfinished_run_is_never_presented_as_complete(python_client, tmp_path):
     run.delete()
     with pytest.raises(parareal.RefusedError):
         run.get_status()
+    run.delete()  # It is safe to repeat.
 
 
 def test_iteration_resumes_when_its_node_is_killed(start_cluster, make_job, tmp_path, monkeypatch):

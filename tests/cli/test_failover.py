@@ -223,6 +223,9 @@ def test_error_gives_the_command_that_completes_a_run_without_a_majority(start_c
             in client.run("status", run_id, "--retry-timeout", 1, exit_code=3).stderr
         )
     )
+    client.run("cluster", "remove", "node-3", "node-4", "node-5", "--retry-timeout", 1, exit_code=3)
+    cluster.stop_nodes()
+    cluster.recover("--without", "node-3,node-4,node-5")
     cluster.start_nodes()
     cluster.run("wait", run_id)
 

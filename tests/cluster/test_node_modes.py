@@ -94,8 +94,13 @@ def test_survivor_of_a_lost_majority_needs_a_recovery(start_cluster, is_restarte
         assert get_member(cluster, 0, observer_index=2)["mode"] == "active"
         assert cluster.send_request(2, "GET", "/v1/health").status == 503
     assert_removal_needs_recovery(cluster, 2, 0, 1)
-    cluster.start_nodes()
-    cluster.wait_for_state(run_id, "complete", node_index=2)
+    cluster.kill_node(2)
+    cluster.recover("--without", "node-0,node-1")
+    for _ in range(2):
+        cluster.start_node(2)
+        cluster.wait_until_connected([2])
+        cluster.wait_for_state(run_id, "complete", node_index=2)
+        cluster.stop_nodes()
 
 
 def test_removal_during_partition_gives_no_second_outcome(start_cluster):

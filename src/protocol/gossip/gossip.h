@@ -41,7 +41,7 @@ class Gossip {
   // Fails with kUnavailable until the node has joined its cluster.
   Result<void> check_joined() const;
   // As check_joined, but a member that has restarted and found no other passes too, so that an
-  // operator can remove the others.
+  // operator learns which nodes are absent, and that they cannot be removed.
   Result<void> check_roster_access() const;
 
  private:
