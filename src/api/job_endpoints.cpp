@@ -14,7 +14,6 @@
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
-#include "protocol/record/job_identity.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
@@ -80,8 +79,7 @@ void submit_complete_job(Service& service, const Submission& submission, const p
       request.mutable_submit()->add_defaulted_parameter_keys(parameter.key());
     }
   }
-  if (!submission.submitted_model.has_bundle())
-    request.mutable_submit()->add_defaulted_parameter_keys(kDefaultedBundleKey);
+  request.mutable_submit()->set_has_default_bundle(!submission.submitted_model.has_bundle());
   for (const std::string& assignment : *submission.omitted_defaults)
     request.mutable_submit()->add_defaulted_parameter_keys(assignment);
   const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {

@@ -27,31 +27,50 @@ void BundleResolver::resolve_bundle(const pb::ModelSpecification& model, const C
       model.name(), std::bind_front(&BundleResolver::handle_registered_bundle, this, resolution));
 }
 
-void BundleResolver::handle_registered_bundle(Resolution resolution,
+void BundleResolver::handle_registered_bundle(const Resolution& resolution,
                                               const Result<RegisteredBundle>& registered) {
-  pb::ModelBundle& bundle = resolution.bundle;
-  if (!registered || (!bundle.digest().empty() && bundle.digest() != registered->digest)) {
-    Error error =
-        registered
-            ? make_error(ErrorCode::kInvalidArgument,
-                         "the registered model {} has sha256={}; expected model_bundle.sha256={}",
-                         resolution.model_name, format_hex(registered->digest),
-                         format_hex(bundle.digest()))
-            : registered.error();
-    if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kInvalidArgument;
-    if (bundle.blobs().has_root()) {
-      error = make_error(ErrorCode::kInvalidArgument, "{}, and this job's is not among them",
-                         policy_.check_origin(/*is_registered=*/false).error().message);
-    }
-    return resolution.callback(attribute_to_node(error));
+  if (!registered) return refuse_bundle(resolution, registered.error());
+  if (resolution.bundle.digest() == registered->digest)
+    return use_registered_bundle(resolution, *registered);
+  // A node with outdated files neither accepts the job nor refuses it.
+  pb::ClientRequest request;
+  request.mutable_confirm_registered_model()->set_name(resolution.model_name);
+  request.mutable_confirm_registered_model()->set_source_digest(registered->source_digest);
+  host_.handle_client_request(
+      request, [this, resolution, registered](const pb::ClientResponse& response) {
+        if (response.error_code() != 0) {
+          return resolution.callback(
+              Error{static_cast<ErrorCode>(response.error_code()), response.error_message()});
+        }
+        if (resolution.bundle.digest().empty())
+          return use_registered_bundle(resolution, *registered);
+        refuse_bundle(
+            resolution,
+            make_error(ErrorCode::kInvalidArgument,
+                       "the registered model {} has sha256={}; expected model_bundle.sha256={}",
+                       resolution.model_name, format_hex(registered->digest),
+                       format_hex(resolution.bundle.digest())));
+      });
+}
+
+void BundleResolver::refuse_bundle(const Resolution& resolution, Error error) const {
+  if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kInvalidArgument;
+  if (resolution.bundle.blobs().has_root()) {
+    error = make_error(ErrorCode::kInvalidArgument, "{}, and this job's is not among them",
+                       policy_.check_origin(/*is_registered=*/false).error().message);
   }
-  for (const BlobHandle& blob : registered->blobs) {
+  resolution.callback(attribute_to_node(error));
+}
+
+void BundleResolver::use_registered_bundle(Resolution resolution,
+                                           const RegisteredBundle& registered) {
+  for (const BlobHandle& blob : registered.blobs) {
     if (const Result<void> added = host_.handle_blob_uploaded(blob); !added)
       return resolution.callback(added.error());
   }
-  bundle.set_digest(registered->digest);
-  bundle.mutable_blobs()->mutable_root()->set_digest(registered->manifest_digest);
-  bundle.set_is_registered(true);
+  resolution.bundle.set_digest(registered.digest);
+  resolution.bundle.mutable_blobs()->mutable_root()->set_digest(registered.manifest_digest);
+  resolution.bundle.set_is_registered(true);
   unpack_bundle(std::move(resolution));
 }
 

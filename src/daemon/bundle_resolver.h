@@ -29,7 +29,10 @@ class BundleResolver {
     int attempt_count = 0;
   };
 
-  void handle_registered_bundle(Resolution resolution, const Result<RegisteredBundle>& registered);
+  void handle_registered_bundle(const Resolution& resolution,
+                                const Result<RegisteredBundle>& registered);
+  void refuse_bundle(const Resolution& resolution, Error error) const;
+  void use_registered_bundle(Resolution resolution, const RegisteredBundle& registered);
   void unpack_bundle(Resolution resolution);
   void list_bundle_blobs(Resolution resolution, const Bundle& bundle);
   // Calls `proceed` once the store has `digests`, and otherwise fails the resolution.

@@ -306,6 +306,7 @@ class Daemon {
                                 *task_runner_,
                                 *bundle_policy_,
                                 *bundle_unpacker_,
+                                *model_registry_,
                                 make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),

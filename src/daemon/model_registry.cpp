@@ -23,14 +23,23 @@ Result<BlobHandle> store_blob(BlobStore& store, const PackedBundle& packed,
   return store.commit(**writer);
 }
 
-Result<RegisteredBundle> pack_into_store(BlobStore& store, const DaemonConfig& config,
-                                         const std::string& name) {
+Result<BundleRequest> make_bundle_request(const DaemonConfig& config, const std::string& name) {
   const Result<std::filesystem::path> source = find_model_source(config.model_directory, name);
   RETURN_IF_ERROR(source);
-  const Result<PackedBundle> packed = create_bundle(
-      {.source = *source, .model_name = name, .cache_directory = config.bundle_cache_directory});
+  return BundleRequest{
+      .source = *source, .model_name = name, .cache_directory = config.bundle_cache_directory};
+}
+
+Result<RegisteredBundle> pack_into_store(BlobStore& store, const DaemonConfig& config,
+                                         const std::string& name) {
+  const Result<BundleRequest> request = make_bundle_request(config, name);
+  RETURN_IF_ERROR(request);
+  const Result<Digest> source_digest = compute_source_digest(*request);
+  const Result<PackedBundle> packed = create_bundle(*request);
   RETURN_IF_ERROR(packed);
-  RegisteredBundle bundle{packed->get_bundle().digest, packed->get_bundle().manifest_digest, {}};
+  RETURN_IF_ERROR(source_digest);
+  RegisteredBundle bundle{
+      packed->get_bundle().digest, packed->get_bundle().manifest_digest, *source_digest, {}};
   for (const SizedDigest& blob : packed->get_bundle().blobs) {
     const Result<BlobHandle> stored = store_blob(store, *packed, blob);
     RETURN_IF_ERROR(stored);
@@ -54,9 +63,19 @@ ModelRegistry::ModelRegistry(asio::io_context& event_loop, BlobStore& store,
 
 void ModelRegistry::pack_model(const std::string& name,
                                std::function<void(Result<RegisteredBundle>)> callback) {
-  asio::post(thread_, [this, name, callback = std::move(callback)]() mutable {
+  asio::post(threads_, [this, name, callback = std::move(callback)]() mutable {
     asio::post(event_loop_,
                std::bind_front(std::move(callback), pack_into_store(store_, config_, name)));
+  });
+}
+
+void ModelRegistry::hash_model(const std::string& name,
+                               std::function<void(Result<Digest>)> callback) {
+  asio::post(threads_, [this, name, callback = std::move(callback)]() mutable {
+    const Result<BundleRequest> request = make_bundle_request(config_, name);
+    asio::post(event_loop_,
+               std::bind_front(std::move(callback),
+                               request ? compute_source_digest(*request) : request.error()));
   });
 }
 
@@ -64,7 +83,7 @@ void ModelRegistry::schedule_listing() {
   listing_timer_.expires_after(kListingInterval);
   listing_timer_.async_wait([this](boost::system::error_code error) {
     if (error) return;
-    asio::post(thread_, [this] {
+    asio::post(threads_, [this] {
       asio::post(event_loop_, [this, names = list_model_names(config_.model_directory)] {
         if (std::exchange(names_, names) != names) handle_change_();
         schedule_listing();

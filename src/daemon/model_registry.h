@@ -14,10 +14,11 @@ namespace parareal {
 struct RegisteredBundle {
   Digest digest;
   Digest manifest_digest;
+  Digest source_digest;
   std::vector<BlobHandle> blobs;  // Committed, but not necessarily published.
 };
 
-// Use it on `event_loop` only. It reads the directory on a thread of its own, since that may be on
+// Use it on `event_loop` only. It reads the directory on threads of its own, since that may be on
 // a network file system.
 class ModelRegistry {
  public:
@@ -28,6 +29,8 @@ class ModelRegistry {
   const std::vector<std::string>& get_names() const { return names_; }
   // Bundles the model's present files, and calls `callback` later. Fails as find_model_source does.
   void pack_model(const std::string& name, std::function<void(Result<RegisteredBundle>)> callback);
+  // As pack_model, for compute_source_digest.
+  void hash_model(const std::string& name, std::function<void(Result<Digest>)> callback);
 
  private:
   void schedule_listing();
@@ -38,7 +41,7 @@ class ModelRegistry {
   const std::function<void()> handle_change_;
   std::vector<std::string> names_;
   boost::asio::steady_timer listing_timer_;
-  boost::asio::thread_pool thread_{1};  // Last, since its jobs use the other members.
+  boost::asio::thread_pool threads_{2};  // Last, since its jobs use the other members.
 };
 
 }  // namespace parareal

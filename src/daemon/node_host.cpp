@@ -189,6 +189,13 @@ void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved)
 
 void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest); }
 
+void NodeHost::hash_registered_model(const std::string& name,
+                                     const std::function<void(const Digest&)>& handler) {
+  services_.model_registry.hash_model(name, [this, handler](const Result<Digest>& digest) {
+    if (!is_stopped_) handler(digest ? *digest : Digest());
+  });
+}
+
 // Every task and gang member waits for this, so the policy holds whatever a peer asks for.
 std::optional<std::vector<Digest>> NodeHost::prepare_bundle(
     const pb::ModelBundle& bundle, const std::function<void()>& handle_change) {

@@ -12,6 +12,7 @@
 #include "daemon/disk_watchdog.h"
 #include "daemon/gang_host.h"
 #include "daemon/logger.h"
+#include "daemon/model_registry.h"
 #include "daemon/task_trace.h"
 #include "protocol/node.h"
 #include "storage/blob_maintainer.h"
@@ -33,6 +34,7 @@ struct NodeServices {
   TaskRunner& task_runner;
   const BundlePolicy& bundle_policy;
   BundleUnpacker& bundle_unpacker;
+  ModelRegistry& model_registry;
   GangServices gangs;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
@@ -78,6 +80,8 @@ class NodeHost final : private Environment {
   void store_member_list(MemberList member_list) override;
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
+  void hash_registered_model(const std::string& name,
+                             const std::function<void(const Digest&)>& handler) override;
   std::optional<std::vector<Digest>> prepare_bundle(
       const pb::ModelBundle& bundle, const std::function<void()>& handle_change) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;

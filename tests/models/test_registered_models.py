@@ -54,6 +54,17 @@ def test_model_registered_on_one_running_node_runs_on_all(cluster, tmp_path):
     assert fetch_values(cluster, cluster.submit(later_path), tmp_path)[-1] == 16
 
 
+def test_node_with_outdated_files_does_not_decide_what_a_name_means(cluster, tmp_path):
+    register_model(cluster, 0, rate=1)
+    register_model(cluster, 1, rate=2)
+    job_path = write_job(tmp_path / "job.toml", **SLAB_JOB)
+    assert "has other files" in cluster.run("submit", job_path, exit_code=2).stderr
+    register_model(cluster, 2, rate=2)
+    assert cluster.post_job(SLAB_JOB, node_index=0).status == 503
+    cluster.run("run", *[job_path] * 3, "--raw", tmp_path / "raw")
+    assert read_values(tmp_path / "raw") == [4, 8, 12, 16] * 3
+
+
 def test_uploaded_code_is_refused_unless_it_equals_a_registered_model(cluster, tmp_path):
     library_path = register_model(cluster, 0, rate=1)
     compile_slab_plugin(source := tmp_path / "model", "state[0] += 2 * step_count;")

@@ -16,15 +16,19 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-// Asks once per process, so that all jobs of a command get one answer.
+// Asks once per process, so that all jobs of a command get one answer. Adds the key node_url.
 Result<json> get_cached_document(Connection& connection, const std::string& target) {
   static std::map<std::string, json> documents;
   if (documents.contains(target)) return documents.at(target);
   const Result<ClusterClient*> client = connection.get_client();
   RETURN_IF_ERROR(client);
-  Result<json> document = (*client)->call("GET", target);
-  if (document) documents.emplace(target, *document);
-  return document;
+  RETURN_IF_ERROR((*client)->retry_on_nodes([&](const std::string& url) -> Result<void> {
+    Result<json> document = (*client)->call_node(url, "GET", target);
+    RETURN_IF_ERROR(document);
+    (documents[target] = *std::move(document))["node_url"] = url;
+    return {};
+  }));
+  return documents.at(target);
 }
 
 // Returns whether some node runs uploaded code, and sets job.validating_urls.
@@ -42,7 +46,7 @@ Result<bool> find_validating_nodes(LoadedJob& job) {
       has_refusing_node = true;
     }
   }
-  if (has_refusing_node) job.validating_urls = urls;
+  if (has_refusing_node && job.validating_urls.empty()) job.validating_urls = urls;
   return !urls.empty();
 }
 
@@ -83,6 +87,8 @@ Result<void> find_named_model(const std::string& name, json& document, LoadedJob
                     name, source->string()));
   }
   document[kModelBundleKey] = {{"sha256", registered->at("sha256")}};
+  // A node with other libraries would give another digest.
+  job.validating_urls = {registered->at("node_url").get<std::string>()};
   return {};
 }
 

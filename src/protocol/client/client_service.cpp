@@ -8,6 +8,7 @@
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/pending_blob.h"
+#include "protocol/client/registered_model_vote.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/failed_nodes.h"
@@ -62,6 +63,7 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       loads_(loads),
       lister_(lister) {
   serve_blob_searches(context, blobs);
+  serve_registered_model_votes(context);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
@@ -95,6 +97,9 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return fetch_blob(request.fetch_blob(), std::move(handler));
     case pb::ClientRequest::kRenewUploads:
       return gather_blobs(context_, blobs_, exchange_, request.renew_uploads(), std::move(handler));
+    case pb::ClientRequest::kConfirmRegisteredModel:
+      return confirm_registered_model(context_, request.confirm_registered_model(),
+                                      std::move(handler));
     case pb::ClientRequest::kAttachModel:
       return attach_model(request, handler);
     case pb::ClientRequest::kGetCluster:

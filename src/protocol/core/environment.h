@@ -81,6 +81,9 @@ class Environment {
   // Takes effect before any later operation on the same digest.
   virtual void remove_blob(const Digest& digest) = 0;
 
+  // May call `handler` later, as an event of its own, with RegisteredModel.source_digest.
+  virtual void hash_registered_model(const std::string& /*name*/,
+                                     const std::function<void(const Digest&)>& /*handler*/) {}
   // Starts to unpack the bundle if necessary. Returns nothing once its tasks may start. Until then,
   // returns the blobs that the store must get first, and if there is none, calls `handle_change`
   // later, as an event of its own.

@@ -140,8 +140,7 @@ bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
 // A run of an earlier release has no bundle of its own, and a job may leave its choice to the node.
 bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
   const pb::ModelBundle& stored_bundle = stored_job.problem().model().bundle();
-  return !has_own_bundle(stored_job.problem()) ||
-         std::ranges::count(submission.defaulted_parameter_keys(), kDefaultedBundleKey) > 0 ||
+  return !has_own_bundle(stored_job.problem()) || submission.has_default_bundle() ||
          stored_bundle.digest() == submission.job().problem().model().bundle().digest();
 }
 

@@ -5,9 +5,6 @@
 
 namespace parareal {
 
-// In Submit.defaulted_parameter_keys if the client named no bundle. No parameter has this key.
-inline constexpr const char* kDefaultedBundleKey = "name";
-
 // Empty if the model computes the initial state.
 std::string get_initial_state_digest(const pb::Problem& problem);
 
