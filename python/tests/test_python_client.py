@@ -18,6 +18,7 @@ from support.harness import (
     read_state,
     wait_until,
 )
+from support.model_builders import SLAB_JOB, compile_slab_plugin
 
 EXECUTABLE = BINARY_DIRECTORY / "parareal"
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
@@ -207,3 +208,12 @@ def test_installed_package_runs_a_job_without_the_checkout(cluster, client, tmp_
     )
     assert output.split() == ["complete", client.run("--version").stdout.split()[-1]]
     assert (tmp_path / "site/parareal/py.typed").exists()
+
+
+@pytest.mark.parametrize("model", [{"source": Path("models/slab.so")}, {"name": "slab"}])
+def test_job_sends_a_model_of_this_host(python_client, model_directory, monkeypatch, model):
+    compile_slab_plugin(model_directory, "state[0] += 3 * step_count;")
+    monkeypatch.chdir(model_directory.parent)
+    monkeypatch.setenv("PARAREAL_MODEL_DIRECTORY", str(model_directory))
+    run = python_client.submit_job(SLAB_JOB | {"model": model})
+    assert [state[0] for _, state in run.iterate_states()] == [6, 12, 18, 24]

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from support.faults import find_copies, get_blob_path
+from support.faults import find_copies
 from support.harness import SMALL_JOB, wait_until
 from support.model_builders import compile_library
 

@@ -1,6 +1,5 @@
 """Runs that stay unavailable after several faults."""
 
-
 from support import faults
 from support.scenarios import (
     HEARTBEAT_OPTIONS,

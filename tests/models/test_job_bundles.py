@@ -1,9 +1,11 @@
 """A job carries its model, so its result depends on no file of a node and on no later edit."""
 
+import array
 import os
 import random
 import re
 import shutil
+import subprocess
 
 import netCDF4
 import pytest
@@ -17,7 +19,7 @@ from support.flux_model import (
 )
 from support.harness import Client, wait_until, write_job
 from support.isolation import UNISOLATED_ENVIRONMENT, parametrize_isolation
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 
 FAST_HEARTBEAT = ("--heartbeat-interval-ms", 250)
 CONTINUATION = SLAB_JOB | {"model": {}}
@@ -162,7 +164,7 @@ def test_request_id_belongs_to_one_bundle(analyst, tmp_path):
     os.utime(source / "slab.so", (0, 0))
     assert analyst.read_json(*arguments)["run_id"] == run_id
     (source / "notes.txt").write_text("edited")
-    assert "another job" in analyst.run(*arguments, exit_code=2).stderr
+    assert "its model has other files" in analyst.run(*arguments, exit_code=2).stderr
     analyst.run("wait", run_id)
 
 
@@ -250,6 +252,36 @@ def test_stored_run_keeps_its_bundle_through_the_loss_of_every_first_copy(start_
     later_id = client.submit(write_job(tmp_path / "job.toml", **CONTINUATION, continue_from=run_id))
     assert fetch_values(client, later_id, tmp_path)[-1] == 112
     assert client.read_json("verify", run_id, "--serial")["true_error"] == 0
+
+
+def test_submission_replaces_the_damaged_blobs_of_its_node(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    compile_slab_plugin(source := tmp_path / "model")
+    (tmp_path / "state.f64").write_bytes(array.array("d", [100, 0]).tobytes())
+    job_path = write_source_job(source, continue_from={"path": "state.f64", "step": 0})
+    client = cluster.make_client(0)
+    client.run("plan", job_path)
+    paths = list(cluster.directory.glob("*/data/blobs/" + "?" * 64))
+    assert paths
+    for path in paths:
+        path.write_bytes(b"x" * path.stat().st_size)
+    assert fetch_values(client, client.submit(job_path), tmp_path)[-1] == 108
+
+
+def test_edit_of_a_file_that_a_child_process_reopens_changes_no_run(start_cluster, tmp_path):
+    init_body = 'self.flux = float(subprocess.check_output("./reader", cwd=DIRECTORY))'
+    write_slab_python_model(source := tmp_path / "model", "heat += self.flux", init_body)
+    program = '#include <stdio.h>\nint main() { putchar(getc(freopen("flux", "r", stdin))); }'
+    subprocess.run(["cc", "-xc", "-", "-o", source / "reader"], input=program.encode(), check=True)
+    (source / "flux").write_text("1")
+    cluster = start_cluster(2, environment=PYTHON_ENVIRONMENT)
+    cost = {"step_cost_us": 400_000, "mode": "sleep"}
+    run_id = cluster.submit(write_source_job(source, cost=cost))
+    cluster.wait_for_slices(run_id, 1)
+    cluster.stop_nodes()
+    (source / "flux").write_text("2")
+    cluster.start_nodes()
+    assert fetch_values(cluster, run_id, tmp_path) == [2, 4, 6, 8]
 
 
 def test_run_avoids_a_node_that_cannot_unpack(start_cluster, tmp_path):

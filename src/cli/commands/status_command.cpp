@@ -92,6 +92,10 @@ std::string format_status(const json& status) {
     if (status.contains("predecessor_name"))
       text += fmt::format(" ({})", status["predecessor_name"].get<std::string>());
   }
+  if (status.contains("bundle_sha256")) {
+    text += fmt::format("\nbundle {:.16}, isolation {}", status["bundle_sha256"].get<std::string>(),
+                        status.at("isolation").get<std::string>());
+  }
   if (status.contains("stall_cause"))
     text += "\nstalled: " + status["stall_cause"].get<std::string>();
   if (const int count = status.value("recomputing_slice_count", 0); count > 0) {

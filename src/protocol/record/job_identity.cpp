@@ -137,18 +137,17 @@ bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
          job.predecessor_run_id() == stored_job.predecessor_run_id();
 }
 
-// A run of an earlier release has no bundle of its own, and a job may leave its choice to the node.
-bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
-  const pb::ModelBundle& stored_bundle = stored_job.problem().model().bundle();
-  return !has_own_bundle(stored_job.problem()) || submission.has_default_bundle() ||
-         stored_bundle.digest() == submission.job().problem().model().bundle().digest();
-}
-
 }  // namespace
 
 std::string get_initial_state_digest(const pb::Problem& problem) {
   const pb::Blob* state = find_initial_state(problem);
   return state == nullptr ? "" : state->digest();
+}
+
+bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  const pb::ModelBundle& stored_bundle = stored_job.problem().model().bundle();
+  return !has_own_bundle(stored_job.problem()) || submission.has_default_bundle() ||
+         stored_bundle.digest() == submission.job().problem().model().bundle().digest();
 }
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {

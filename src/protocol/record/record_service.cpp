@@ -385,8 +385,11 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   }
   if (request.has_submit() && !is_same_job(request.submit(), state.get_job())) {
     return make_error_response(make_error(
-        ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job",
-        request.submit().request_id(), state.get_run_id()));
+        ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job{}",
+        request.submit().request_id(), state.get_run_id(),
+        has_same_bundle(request.submit(), state.get_job())
+            ? ""
+            : ": its model has other files or libraries"));
   }
   pb::ClientResponse response;
   *response.mutable_run() =
