@@ -56,3 +56,15 @@ granted task with a slice index of -2^31.
 `taskset -c 0,1 scripts/test` at 1ad9e1a, without a compiler cache and on a busy host, took 57 minutes and
 90 CPU-minutes. Everything passed except one end-to-end test, which found
 [a real hang](workers.md#a-child-that-stayed-stopped).
+
+## Precompiled headers
+
+A build of 906f353 with its tests took 67 CPU minutes. With fmt compiled once and three precompiled headers (libraries, tests, and
+the protocol's with `wire.pb.h`), three builds took 41, 44 and 46, on another host and through a cold ccache. The two changes were
+not timed apart; on six protocol sources, fmt alone had saved 22 to 31% and both together half.
+
+- g++ 12 drops `#pragma GCC diagnostic` from a precompiled header. Three warnings that libstdc++ disables in `char_traits` came
+  back, so they are now off.
+- A precompiled header is not reproducible, and ccache hashes it. Two checkouts therefore share no objects unless they share that file.
+- `-Og` for development builds saved only 14 to 28% on three sources.
+- mold ran away with over 90 GB in one link, so the default linker stays.

@@ -19,3 +19,12 @@ disk for a while. The roster's hash is then unchanged. `covers_all_retirements` 
 
 **Tests.** `RecordQuorumTest.NodeThatLearnsOfRetiredDisksBeforeTheCatalogDecidesNothing` and
 `ReconfigurationTest.RetirementThatLeavesTheRosterHashUnchangedShrinksNoQuorum`.
+
+## Why its two scripts gave no verdict at 906f353
+
+Both await the end of each repair by polling `GET /v1/runs`. They pause or isolate one of four nodes, and then replace the disk of a
+second. From then on the list gets 503, since the silent node and the lost disk could together hide a run
+([promise-2](promise-2-list-quorum.md)). Each run's status still answers. So the scripts timed out before their trigger.
+
+With the status of each run instead of the list, both reach the trigger at 906f353 and pass: in 4 attempts of the first no deleted run
+returned and no count went back, and in 1 of the second the stale node answered none of 16 cancels.
