@@ -36,6 +36,7 @@ open ones.
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
+| [retention-by-uptime](retention-by-uptime.md) | How does a result expire without any trusted wall clock? |
 | [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
 | [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
 | [founding-and-recovery](founding-and-recovery.md) | Who may start a cluster, and how does one continue after a lost majority or a restore? |

@@ -66,5 +66,7 @@ not timed apart; on six protocol sources, fmt alone had saved 22 to 31% and both
 - g++ 12 drops `#pragma GCC diagnostic` from a precompiled header. Three warnings that libstdc++ disables in `char_traits` came
   back, so they are now off.
 - A precompiled header is not reproducible, and ccache hashes it. Two checkouts therefore share no objects unless they share that file.
+  Worse, ccache 4.7 keys a header's recompilation by its previous output, and returned a stale one after a change of `wire.proto`.
+  The build no longer uses ccache by itself.
 - `-Og` for development builds saved only 14 to 28% on three sources.
 - mold ran away with over 90 GB in one link, so the default linker stays.

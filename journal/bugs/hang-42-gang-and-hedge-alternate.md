@@ -12,3 +12,6 @@ Seed 97014498 also restarts a gang on one node without end.
 **Open.** No fix was attempted.
 
 **Test.** `test_long_solve_ends_beside_a_node_whose_workers_die` replays the seed.
+
+The protocol changes of format 5 gave that seed another schedule, in which it passes. Nothing fixed the bug, which now has no test.
+Replay the seed at 906f353.

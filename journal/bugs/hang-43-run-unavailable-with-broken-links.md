@@ -1,23 +1,24 @@
-# A submission got 503 with one of seven nodes cut off
+# Submissions get 503 with one of seven nodes absent
 
 **Found by** simulator seed 97007992, at 906f353 and c0cceca.
 
 **Symptom.** Several links are broken, and one node receives nothing. A submission gets 503 for the simulator's 300 s: "too few of
 its 8 record holders answered".
 
-**Cause.** It is a form of [hang-15](hang-15-dead-holders-dropped.md). The seed's event log at 906f353 shows:
+**Cause,** from the seed's event log at 906f353:
 
-1. The cluster has seven nodes in domains of 3, 2, 1 and 1. The "eighth holder" is a former disk of the absent node.
-2. All seven restart within one second, while one node of the second domain is cut off.
-3. From then on the other six grant the ballots, over a relay where a link is broken. None of their votes has `is_sender_caught_up`.
-4. `Quorum::covers_all_groups` assumes that the restarted nodes of any one domain may have old disks. Without the largest
-   domain, 3 of 7 answers remain, and the margin is -1.
+1. The cluster has seven nodes in domains of 3, 2, 1 and 1, so a record has six holders: 2, 2, 1 and 1.
+2. The cut-off node gets a new disk, which is the "eighth holder". All nodes restart before the roster with that disk has settled.
+3. From then on the other six grant the ballots, over a relay where a link is broken. None of them has caught up.
+4. With an unsettled voter, `Quorum` bounds all possible groups at once. It combines the largest group, of six, with the smallest
+   domains, of 3, 1, 1 and 1. Three holders could then share a domain and have old disks together, so the quorum is not met.
 
-The refusal is necessary under that assumption: the largest domain and the absent node are a majority, which could have created
-the run and forgotten it. The broken links and the second disk were our first guesses, and play no part. Only the message is
-misleading, since six holders did answer.
+No real group has that shape, so the refusal is safe but unnecessary. Settling needs the same quorum, and so never ends it.
 
-**Open,** as hang-15.
+**Wrong guesses.** The broken links play no part. We then took it for [hang-15](hang-15-dead-holders-dropped.md), but a scripted
+restart of the same nodes, without the new disk, accepts submissions.
 
-**Test.** A seed does not survive a change of the protocol, so `FullRestartWithOneOfSevenNodesAbsentBlocksNoSubmission` scripts
+**Open.** A fix needs bounds for each group size.
+
+**Test.** A seed does not survive a change of the protocol, so `FullRestartBeforeANewDiskHasSettledBlocksNoSubmission` scripts
 steps 1 and 2, without any broken link.

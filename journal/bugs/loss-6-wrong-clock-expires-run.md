@@ -68,3 +68,5 @@ A restart discards the steady clock, so both remaining forms need one. `tests/kn
 
 Trusting only the steady clock would close both, but a cluster that restarts more often than `retention_days` would then expire nothing. Storing the
 elapsed time instead needs a new row, and periodic writes.
+
+That was [built later](../retention-by-uptime.md), and ended both forms.

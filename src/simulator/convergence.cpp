@@ -127,9 +127,7 @@ std::string find_pending_repair(SimulatedCluster& cluster, const std::string& ru
   const pb::ClientResponse response = cluster.execute_request(request);
   if (response.error_code() != 0) return "";
   const pb::RunStatus& status = response.run();
-  // A clock that was ahead when the run ended postpones its expiry.
-  if (status.job().retention_days() > 0 && status.job().retention_days() < kLongRetentionDays &&
-      status.finished_at_ms() <= cluster.get_nodes()[0].get_wall_time_ms()) {
+  if (status.job().retention_days() > 0 && status.job().retention_days() < kLongRetentionDays) {
     return fmt::format("run {} does not expire", run_id);
   }
   if (status.degraded_slice_count() > 0) return fmt::format("run {} stays degraded", run_id);

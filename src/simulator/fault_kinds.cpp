@@ -225,8 +225,7 @@ void FaultInjector::kill_workers() {
 
 void FaultInjector::skew_clock() {
   SimulatedNode& node = draw_node();
-  // Only one clock is wrong by more than the retention: a majority of them would expire runs.
-  const std::chrono::milliseconds max_offset = node.get_index() == 1 ? 365 * 24h : 1h;
+  const std::chrono::milliseconds max_offset = 365 * 24h;
   const double rate = 0.5 + 1.5 * random_.draw_fraction();
   loop_.log("FAULT sets the clock rate of {} to {:.2f}", node.get_name(), rate);
   node.set_clock_rate(rate);

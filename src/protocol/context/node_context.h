@@ -3,6 +3,7 @@
 
 #include "common/cost_model.h"
 #include "protocol/core/metadata_writer.h"
+#include "protocol/core/run_ages.h"
 #include "protocol/core/runtime.h"
 #include "protocol/core/statistics.h"
 #include "protocol/membership/catalog.h"
@@ -25,6 +26,7 @@ struct NodeContext {
         catalog(metadata, stored_state),
         health(runtime, membership, catalog),
         settled_roster(membership, metadata, stored_state),
+        run_ages(runtime, metadata, stored_state, membership.get_self_reference().disk_id()),
         is_caught_up(is_unused_disk(stored_state)) {}
 
   // Changes whenever the owner of any slice may have changed.
@@ -40,6 +42,7 @@ struct NodeContext {
   Catalog catalog;
   NodeHealth health;
   SettledRoster settled_roster;
+  RunAges run_ages;
   NodeStatistics statistics;
   TransferRateEstimator transfer_rate;
   // The roster and the catalog have been merged with a peer's since this process started.

@@ -52,7 +52,7 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual Instant get_time() const = 0;
-  // Unix time. Used for display and retention only.
+  // Unix time. It may be wrong by any amount, so it never causes a deletion.
   virtual int64_t get_wall_time_ms() const = 0;
   virtual int64_t get_free_disk_bytes() const = 0;
   // Whether the blob has a file, possibly of a transfer in progress, and so needs no further space.

@@ -62,13 +62,6 @@ class Runtime {
   }
 
   int64_t get_steady_time_ms() const { return time_ / std::chrono::milliseconds(1); }
-  // The wall clock without its forward steps since this process started. A backward step is kept
-  // if sample_wall_clock has observed it.
-  int64_t get_lowest_wall_time_ms() const { return get_steady_time_ms() + min_clock_offset_ms_; }
-  void sample_wall_clock() {
-    min_clock_offset_ms_ =
-        std::min(min_clock_offset_ms_, environment_.get_wall_time_ms() - get_steady_time_ms());
-  }
 
   // Never 0.
   uint64_t generate_id() { return random_() | 1; }
@@ -104,7 +97,6 @@ class Runtime {
   Environment& environment_;
   std::mt19937_64 random_;
   Instant time_ = environment_.get_time();
-  int64_t min_clock_offset_ms_ = environment_.get_wall_time_ms() - get_steady_time_ms();
   std::deque<Callback> deferred_;
   bool is_stopped_ = false;
 };

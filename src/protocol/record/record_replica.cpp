@@ -20,8 +20,6 @@ constexpr Intervals kPredecessorPollPeriod{30};
 constexpr Intervals kBatchPeriod{0.5};
 // After a partition or a start, nodes with the run's version seem dead until gossip has caught up.
 constexpr int kMinVersionFailureCount = static_cast<int>(kRepairDelay.count / kPromptPeriod.count);
-// The clocks that have prevented an expiry may be corrected without any message.
-constexpr Intervals kExpiryRetryPeriod{600};
 constexpr double kMillisecondsPerDay = 86'400'000;
 
 // In a minority, the nodes that seem dead may be computing the run.
@@ -205,22 +203,16 @@ void RecordReplica::advance() {
   }
   if (exists && may_maintain && sync_.is_caught_up() && decisions_.empty() &&
       needs_decision(is_acting)) {
-    decide(std::bind_front(&RecordReplica::apply_due_change, this),
-           [this](std::optional<int> saved_count) {
-             const Runtime& runtime = context_.runtime;
-             if (const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
-                 saved_count && expiry_time_ms && sync_.get_holder_time_ms() >= *expiry_time_ms) {
-               expiry_retry_time_ = runtime.get_time() + runtime.get_duration(kExpiryRetryPeriod);
-             }
-             // Whatever is still due cannot be done now.
-             if (!needs_decision(is_acting_holder())) return;
-             failed_decision_time_ = context_.runtime.get_time();
-             // A confirmation ends at a majority, but a change of holders may need the other
-             // replies, which would be too old by the record's next admission.
-             const uint64_t version = state_.get_summary().version();
-             awaits_late_replies_ = sync_.is_calling() &&
-                                    std::exchange(repeated_decision_version_, version) != version;
-           });
+    decide(std::bind_front(&RecordReplica::apply_due_change, this), [this](std::optional<int>) {
+      // Whatever is still due cannot be done now.
+      if (!needs_decision(is_acting_holder())) return;
+      failed_decision_time_ = context_.runtime.get_time();
+      // A confirmation ends at a majority, but a change of holders may need the other
+      // replies, which would be too old by the record's next admission.
+      const uint64_t version = state_.get_summary().version();
+      awaits_late_replies_ =
+          sync_.is_calling() && std::exchange(repeated_decision_version_, version) != version;
+    });
   }
   advance_decision();
   if (is_acting && !summary.is_deleted()) {
@@ -368,12 +360,12 @@ void RecordReplica::advance_decision() {
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,
                      guard_.wrap(handle_outcome));
   };
-  // The first majority to reply may always include a slow clock.
+  // The first majority to reply may always include a holder with a lower age.
   sync_.confirm(handle_confirmation, /*awaits_live_holders=*/is_expiry_due());
 }
 
 bool RecordReplica::apply_next_change(pb::Register& value) const {
-  const int64_t wall_time_ms = sync_.get_latest_wall_time_ms();
+  const int64_t wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   if (!may_have_lost_outcome(context_.membership, value.summary())) {
     return decisions_.front().change(value, wall_time_ms);
   }
@@ -414,10 +406,9 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
       set_outcome(value, pb::RUN_STATE_COMPLETE, wall_time_ms)) {
     return true;
   }
-  // One wrong clock must not delete a result.
-  const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
-  if (expiry_time_ms && sync_.have_clocks_passed(*expiry_time_ms))
-    return set_deleted(value, wall_time_ms);
+  // One faulty steady clock must not delete a result.
+  const std::optional<int64_t> period_ms = get_retention_period_ms();
+  if (period_ms && sync_.has_majority_age(*period_ms)) return set_deleted(value, wall_time_ms);
   return is_acting_holder() && change_holders(value);
 }
 
@@ -459,23 +450,16 @@ bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
          });
 }
 
-std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
+std::optional<int64_t> RecordReplica::get_retention_period_ms() const {
   const double retention_days = state_.get_job().retention_days();
   if (state_.get_summary().state() == pb::RUN_STATE_RUNNING || !(retention_days > 0)) return {};
-  return state_.get_register().finished_at_ms() +
-         static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
+  return static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
 }
 
 std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {
-  const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
-  if (!expiry_time_ms) return {};
-  const Runtime& runtime = context_.runtime;
-  int64_t own_delay_ms = *expiry_time_ms - sync_.get_holder_time_ms();
-  if (expiry_retry_time_) {
-    own_delay_ms = std::max<int64_t>(
-        own_delay_ms, (*expiry_retry_time_ - runtime.get_time()) / std::chrono::milliseconds(1));
-  }
-  return std::min(own_delay_ms, *expiry_time_ms - sync_.estimate_majority_time_ms());
+  const std::optional<int64_t> period_ms = get_retention_period_ms();
+  if (!period_ms) return {};
+  return *period_ms - sync_.estimate_majority_age_ms();
 }
 
 void RecordReplica::check_model_version(bool is_acting) {

@@ -20,7 +20,6 @@ namespace parareal {
 class RecordReplica {
  public:
   // Edits the register; returns false if it needs no edit. May be called several times.
-  // `wall_time_ms` is the latest clock of a majority, so one slow clock shortens no retention.
   using Change = std::function<bool(pb::Register& value, int64_t wall_time_ms)>;
 
   RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies, TickSchedule& ticks,
@@ -84,8 +83,9 @@ class RecordReplica {
   // Whether enough of the holders of `next` have just answered for it to replace the summary.
   bool can_serve_record(const pb::RunSummary& next) const;
   std::optional<pb::Failure> find_failure() const;
-  std::optional<int64_t> get_expiry_time_ms() const;
-  // The time until the holders' clocks should be compared with the expiry time; at most 0 if due.
+  // Absent unless the run has ended and has `retention_days`.
+  std::optional<int64_t> get_retention_period_ms() const;
+  // The time until the holders' ages should be compared with that period; at most 0 if due.
   std::optional<int64_t> compute_expiry_delay_ms() const;
   bool is_expiry_due() const { return compute_expiry_delay_ms().value_or(1) <= 0; }
   void prompt_frontier();
@@ -115,8 +115,6 @@ class RecordReplica {
   bool is_deciding_ = false;
   Instant decision_retry_time_ = kDistantPast;
   Instant failed_decision_time_ = kDistantPast;
-  // Until then, this node's clock alone causes no further attempt to expire the run.
-  std::optional<Instant> expiry_retry_time_;
   // The register version at which a failed decision was repeated during this admission.
   uint64_t repeated_decision_version_ = 0;
   bool awaits_late_replies_ = false;

@@ -105,7 +105,7 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 }
 
 void RecordService::handle_tick() {
-  context_.runtime.sample_wall_clock();
+  context_.run_ages.handle_tick();
   maintenance_.handle_tick();
   if (ticks_.take_invalidation()) {
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
@@ -140,6 +140,7 @@ bool RecordService::erase_if_expired(const std::string& run_id) {
   RecordReplica& replica = *replicas_.at(run_id);
   if (!replica.has_expired()) return false;
   replica.erase();
+  context_.run_ages.erase_run(run_id);
   replicas_.erase(run_id);
   ticks_.suspend(run_id);
   maintenance_.set_calling(run_id, /*is_calling=*/false);

@@ -15,55 +15,23 @@ RecordSync::RecordSync(NodeContext& context, BlobTable& blobs, RecordState& stat
       advance_call_(advance_call),
       is_caught_up_(is_caught_up),
       may_have_lost_record_(!context.is_caught_up && (is_created(state.get_summary()) ||
-                                                      !context.is_run_new(state.get_run_id()))) {}
-
-int64_t RecordSync::get_proven_time_ms() const {
-  return state_.get_register().finished_at_ms() + context_.runtime.get_steady_time_ms() -
-         end_observed_at_ms_;
+                                                      !context.is_run_new(state.get_run_id()))) {
+  context.run_ages.record_end(state.get_register());
 }
 
-int64_t RecordSync::get_holder_time_ms() const {
-  const int64_t wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
-  if (state_.get_register().finished_at_ms() == 0) return wall_time_ms;
-  if (has_observed_end_) return std::min(wall_time_ms, get_proven_time_ms());
-  return std::min(wall_time_ms,
-                  std::max(context_.runtime.get_lowest_wall_time_ms(), get_proven_time_ms()));
-}
-
-int RecordSync::get_required_clock_count() const {
-  const int holder_count = state_.get_summary().holders_size();
-  const int member_count = static_cast<int>(context_.membership.get_roster().size());
-  return std::min(holder_count, std::max(holder_count, member_count) / 2 + 1);
-}
-
-bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
-  // Clocks that are wrong one after another, as around a pause of this node, are no majority.
-  if (context_.runtime.has_elapsed(confirmation_requested_at_, kQuorumTimeout)) return false;
-  const int64_t own_time_ms = std::min(confirmation_wall_time_ms_, get_holder_time_ms());
+bool RecordSync::has_majority_age(int64_t age_ms) const {
   const pb::RunSummary& summary = state_.get_summary();
-  const int count = count_holders(summary, own_time_ms >= wall_time_ms, [&](const Peer& peer) {
-    return peer.call_number >= first_confirmed_call_number_ && peer.wall_time_ms >= wall_time_ms;
-  });
-  return 2 * count > summary.holders_size() &&
-         (count >= get_required_clock_count() || get_proven_time_ms() >= wall_time_ms);
+  const int count = count_holders(summary, context_.run_ages.get_age_ms(summary.run_id()) >= age_ms,
+                                  [&](const Peer& peer) { return peer.age_ms >= age_ms; });
+  return 2 * count > summary.holders_size();
 }
 
-int64_t RecordSync::get_latest_wall_time_ms() const {
-  int64_t time_ms = context_.runtime.get_environment().get_wall_time_ms();
-  for (const auto& [disk_id, peer] : peers_by_disk_id_) {
-    if (peer.call_number >= first_confirmed_call_number_) {
-      time_ms = std::max(time_ms, peer.wall_time_ms);
-    }
-  }
-  return time_ms;
-}
-
-int64_t RecordSync::estimate_majority_time_ms() const {
-  std::vector<int64_t> times_ms;
+int64_t RecordSync::estimate_majority_age_ms() const {
+  std::vector<int64_t> ages_ms;
   for (const pb::NodeReference& holder : state_.get_summary().holders()) {
-    int64_t& time_ms = times_ms.emplace_back(0);
+    int64_t& age_ms = ages_ms.emplace_back(0);
     if (is_same_disk(holder, context_.membership.get_self_reference())) {
-      time_ms = get_holder_time_ms();
+      age_ms = context_.run_ages.get_age_ms(state_.get_run_id());
     }
     const auto entry = peers_by_disk_id_.find(holder.disk_id());
     if (entry == peers_by_disk_id_.end() || entry->second.call_number == 0 ||
@@ -71,13 +39,12 @@ int64_t RecordSync::estimate_majority_time_ms() const {
       continue;
     }
     const Peer& peer = entry->second;
-    time_ms = peer.wall_time_ms +
-              (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
+    age_ms =
+        peer.age_ms + (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
   }
-  if (times_ms.empty()) return 0;
-  std::ranges::sort(times_ms, std::greater());
-  return std::max(times_ms[get_required_clock_count() - 1],
-                  std::min(times_ms[times_ms.size() / 2], get_proven_time_ms()));
+  if (ages_ms.empty()) return 0;
+  std::ranges::sort(ages_ms, std::greater());
+  return ages_ms[ages_ms.size() / 2];
 }
 
 int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
@@ -172,12 +139,8 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   const bool has_record = is_holder(summary, context_.membership.get_self_reference()) &&
                           (old_version > 0 || !may_have_lost_record_);
   const uint64_t old_definition_hash = state_.get_definition_hash();
-  const int64_t old_finished_at_ms = state_.get_register().finished_at_ms();
   state_.adopt_register(decided);
-  if (state_.get_register().finished_at_ms() != old_finished_at_ms) {
-    end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
-    has_observed_end_ = old_version > 0 && is_caught_up_;
-  }
+  context_.run_ages.record_end(state_.get_register());
   if (state_.get_definition_hash() != old_definition_hash) {
     confirmed_count_ = 0;
     for (Confirmation& confirmation : confirmations_) confirmation.saved_count.reset();
@@ -198,7 +161,6 @@ void RecordSync::confirm(ConfirmationHandler handler, bool awaits_live_holders) 
   verify_inputs();
   confirmations_.push_back({.handler = std::move(handler),
                             .requested_at = context_.runtime.get_time(),
-                            .wall_time_ms = context_.runtime.get_environment().get_wall_time_ms(),
                             .first_call_number = call_count_ + 1,
                             .awaits_live_holders = awaits_live_holders,
                             .saved_count = {}});
@@ -219,7 +181,6 @@ void RecordSync::handle_request(const pb::Envelope& message) {
   sync.set_starts_hash(context_.membership.hash_starts(state_.get_summary().holders()));
   for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
   for (const int index : verify_inputs()) sync.add_unverified_input_indexes(index);
-  sync.set_wall_time_ms(get_holder_time_ms());
   reply_when_durable(Caller(message), std::move(reply));
 }
 
@@ -276,6 +237,7 @@ pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
   pb::RecordSync sync;
   sync.set_version(state_.get_summary().version());
   sync.set_definition_hash(state_.get_definition_hash());
+  sync.set_age_ms(context_.run_ages.get_age_ms(state_.get_run_id()));
   if (peer_version != sync.version()) *sync.mutable_decided() = state_.get_register();
   const std::vector<pb::SavedSlice>& slices = state_.get_slices();
   for (size_t index = 0; index < slices.size(); ++index) {
@@ -291,6 +253,9 @@ pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
 void RecordSync::merge(const pb::RecordSync& sync) {
   adopt_register(sync.decided());
   if (are_different_definitions(sync.definition_hash(), state_.get_definition_hash())) return;
+  if (sync.version() == state_.get_summary().version() && state_.get_job().retention_days() > 0) {
+    context_.run_ages.raise_age(state_.get_run_id(), sync.age_ms());
+  }
   for (const pb::SavedSlice& slice : sync.slices()) state_.merge_slice(slice);
 }
 
@@ -336,7 +301,7 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
   peer.knows_same_starts =
       !is_created(state_.get_summary()) ||
       sync.starts_hash() == context_.membership.hash_starts(state_.get_summary().holders());
-  peer.wall_time_ms = sync.wall_time_ms();
+  peer.age_ms = std::clamp<int64_t>(sync.age_ms(), 0, kMaxRunAgeMs);
   peer.unverified_input_indexes.assign(sync.unverified_input_indexes().begin(),
                                        sync.unverified_input_indexes().end());
   peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),
@@ -435,9 +400,6 @@ bool RecordSync::advance_confirmation(Confirmation& confirmation) {
     confirmed_count_ = std::max(confirmed_count_, *result);
     context_.catalog.merge(state_.get_summary(), /*is_rumor=*/true);
   }
-  first_confirmed_call_number_ = confirmation.first_call_number;
-  confirmation_requested_at_ = confirmation.requested_at;
-  confirmation_wall_time_ms_ = confirmation.wall_time_ms;
   // Not deferred: the handler reads the register at the confirmed version.
   confirmation.handler(result);
   return true;

@@ -35,19 +35,11 @@ class RecordSync {
   bool may_have_lost_record() const { return may_have_lost_record_; }
   // The largest saved count that was confirmed here.
   int get_confirmed_count() const { return confirmed_count_; }
-  // The clock that this holder reports. Once the run has ended, it follows no forward step of the
-  // wall clock beyond get_proven_time_ms.
-  int64_t get_holder_time_ms() const;
-  // These two use only the replies to the confirmation whose handler is running.
-  // Whether get_required_clock_count clocks have passed `wall_time_ms`, or a majority of the
-  // holders' clocks and get_proven_time_ms have.
-  bool have_clocks_passed(int64_t wall_time_ms) const;
-  // The latest of the holders' clocks.
-  int64_t get_latest_wall_time_ms() const;
-
-  // The latest time for which have_clocks_passed would hold, extrapolated from the live holders'
+  // Whether a majority of the holders has reported that the run ended at least `age_ms` ago.
+  bool has_majority_age(int64_t age_ms) const;
+  // The greatest age for which has_majority_age would hold, extrapolated from the live holders'
   // latest replies. It is 0 if too few have ever answered.
-  int64_t estimate_majority_time_ms() const;
+  int64_t estimate_majority_age_ms() const;
 
   // Counts the holders of `summary` that have caught up at this version, have every confirmed
   // slice, and have answered within kQuorumTimeout.
@@ -98,7 +90,7 @@ class RecordSync {
     std::vector<uint32_t> revisions;
     bool is_caught_up = false;
     bool knows_same_starts = false;
-    int64_t wall_time_ms = 0;
+    int64_t age_ms = 0;
     std::vector<int> missing_input_indexes;
     std::vector<int> unverified_input_indexes;
     Instant called_at = kDistantPast;
@@ -108,7 +100,6 @@ class RecordSync {
   struct Confirmation {
     ConfirmationHandler handler;
     Instant requested_at;
-    int64_t wall_time_ms;  // At `requested_at`.
     uint64_t first_call_number;
     bool awaits_live_holders;
     uint64_t version = 0;
@@ -117,11 +108,6 @@ class RecordSync {
     uint64_t write_position = 0;
   };
 
-  // `finished_at_ms` plus the steady time for which this replica has had that value.
-  int64_t get_proven_time_ms() const;
-  // A majority of the holders may be a minority of the roster. This is a majority of both, or all
-  // holders.
-  int get_required_clock_count() const;
   pb::RecordSync describe_state(uint64_t peer_version, std::span<const uint32_t> peer_revisions,
                                 bool include_slices) const;
   void merge(const pb::RecordSync& sync);
@@ -147,14 +133,6 @@ class RecordSync {
   // Replies to earlier calls do not count in the catch-up.
   uint64_t first_catch_up_call_number_ = 1;
   Instant peer_confirmation_time_ = kDistantPast;
-  int64_t end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
-  // Whether this process had caught up with the run before its end. The proven clock then shows
-  // the run's age even if the stored end time came from slow clocks.
-  bool has_observed_end_ = false;
-  // The first call of the confirmation that ended last.
-  uint64_t first_confirmed_call_number_ = 0;
-  Instant confirmation_requested_at_ = kDistantPast;
-  int64_t confirmation_wall_time_ms_ = 0;
   bool is_idle_ = false;
   int confirmed_count_ = 0;
   uint64_t call_count_ = 0;

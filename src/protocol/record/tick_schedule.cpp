@@ -7,8 +7,6 @@ namespace parareal {
 void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> delay_ms) {
   run_ids_.erase(run_id);
   if (!delay_ms) return;
-  wall_deadline_ms_ = std::min(wall_deadline_ms_,
-                               context_.runtime.get_environment().get_wall_time_ms() + *delay_ms);
   steady_deadline_ms_ =
       std::min(steady_deadline_ms_, context_.runtime.get_steady_time_ms() + *delay_ms);
 }
@@ -16,11 +14,10 @@ void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> del
 bool TickSchedule::take_invalidation() {
   const uint64_t view_version = context_.membership.get_view_version();
   if (std::exchange(view_version_, view_version) == view_version &&
-      context_.runtime.get_environment().get_wall_time_ms() < wall_deadline_ms_ &&
       context_.runtime.get_steady_time_ms() < steady_deadline_ms_) {
     return false;
   }
-  wall_deadline_ms_ = steady_deadline_ms_ = kNoDeadlineMs;
+  steady_deadline_ms_ = kNoDeadlineMs;
   return true;
 }
 

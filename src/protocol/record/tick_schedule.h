@@ -31,8 +31,6 @@ class TickSchedule {
   NodeContext& context_;
   std::set<std::string> run_ids_;
   uint64_t view_version_ = 0;
-  // The earliest deadline on both clocks, since the wall clock may be stepped in either direction.
-  int64_t wall_deadline_ms_ = kNoDeadlineMs;
   int64_t steady_deadline_ms_ = kNoDeadlineMs;
 };
 

@@ -312,8 +312,8 @@ Metadata make_recovered_rows(const RecoveryPlan& plan, const pb::NodeInventory& 
                              Metadata metadata) {
   CHECK(std::ranges::count(plan.members, inventory.name(), &pb::Member::name) == 1,
         "node {} is no member of the recovered cluster", inventory.name());
-  for (const char* prefix :
-       {kMemberKeyPrefix, kRunKeyPrefix, kRecordKeyPrefix, kSavedSliceKeyPrefix}) {
+  for (const char* prefix : {kMemberKeyPrefix, kRunKeyPrefix, kRecordKeyPrefix,
+                             kSavedSliceKeyPrefix, kRunEndKeyPrefix}) {
     erase_rows(metadata, prefix);
   }
   add_member_rows(plan, inventory.name(), metadata);

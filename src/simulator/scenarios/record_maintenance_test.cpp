@@ -278,17 +278,13 @@ TEST(RecordMaintenanceTest, ClockThatIsSetBackPostponesNoExpiry) {
   EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
 }
 
-TEST(RecordMaintenanceTest, RunsExpireAfterAMajorityOfSlowClocksIsCorrected) {
+TEST(RecordMaintenanceTest, MajorityOfSlowClocksPostponesNoExpiry) {
   Scenario scenario({.node_count = 3, .problem = kOneSlice});
   submit_runs(scenario, 9, /*retention_days=*/2.0 / (24 * 60));
   scenario.get_loop().run_for(1min);
   for (const int index : {0, 1})
     scenario.get_node(index).get_faults().wall_clock_offset_ms = -kEightDaysMs;
   scenario.get_loop().run_for(2min);
-  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 27);
-  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
-  for (const int index : {0, 1}) scenario.get_node(index).get_faults() = {};
-  scenario.get_loop().run_for(10min);
   EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
 }
 
@@ -384,7 +380,7 @@ TEST_F(SmallGroupExpiryTest, RestartOfAllNodesPostponesNoExpiry) {
   EXPECT_EQ(count_runs_after(1min), 0);
 }
 
-TEST_F(SmallGroupExpiryTest, SlowClockPostponesExpiryUntilOnePeriodAfterARestart) {
+TEST_F(SmallGroupExpiryTest, SlowClockAfterARestartKeepsNoRecordActive) {
   form_cluster(5);
   complete_runs(/*retention_days=*/5.0 / (24 * 60));
   set_clock_offsets({4}, -kEightDaysMs);
@@ -426,8 +422,7 @@ TEST_F(SmallGroupExpiryTest, HolderThatWasDownAtTheEndPostponesNoExpiry) {
   EXPECT_EQ(count_runs_after(2min), 0);
 }
 
-// tests/known_issues/test_expiry.py runs the next six tests, and expects them to fail.
-TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun) {
+TEST_F(SmallGroupExpiryTest, ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun) {
   form_cluster(7);
   complete_runs(/*retention_days=*/7);
   set_clock_offsets({4, 5, 6}, kEightDaysMs);
@@ -435,22 +430,46 @@ TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksEx
   EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_RestartOfAllNodesAfterSlowClocksAtTheEndExpiresNoRun) {
+TEST_F(SmallGroupExpiryTest, RestartOfAllNodesAfterSlowClocksAtTheEndExpiresNoRun) {
   form_cluster(5);
   complete_runs_with_two_slow_clocks();
   restart_nodes({0, 1, 2, 3, 4});
   EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_SuspensionOfAllHostsPostponesNoExpiry) {
+// No node can tell this from a suspension of all hosts, which stops their steady clocks.
+TEST_F(SmallGroupExpiryTest, ForwardStepOfAllClocksDoesNotChangeTheExpiryTime) {
   complete_runs_with_three_minutes_left();
-  // A suspension advances the wall clock, but not the steady clock.
   set_clock_offsets({0, 1, 2, 3, 4}, kEightDaysMs);
-  EXPECT_EQ(count_runs_after(1min), 0) << "a run has expired late";
-  EXPECT_EQ(count_runs_after(3min), 0);
+  EXPECT_EQ(count_runs_after(150s), kRunCount);
+  EXPECT_EQ(count_runs_after(90s), 0);
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_StartWithSlowClocksPostponesNoExpiry) {
+TEST_F(SmallGroupExpiryTest, OneFastSteadyClockExpiresNoRun) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/10.0 / (24 * 60));
+  scenario_.get_node(4).set_clock_rate(2);
+  for (int count = 0; count < 8; ++count) {
+    EXPECT_EQ(count_runs_after(1min), kRunCount);
+    query_every_node(cluster_);
+  }
+  EXPECT_EQ(count_runs_after(2min), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, ReplacementOfEveryDiskInTurnPostponesNoExpiry) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/10.0 / (24 * 60));
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    node.crash(CrashKind::kProcess);
+    node.get_disk() = {};
+    node.start();
+    scenario_.get_loop().run_for(90s);
+  }
+  EXPECT_GE(count_runs_after(1min), kRunCount);
+  EXPECT_EQ(count_runs_after(90s), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, StartWithSlowClocksPostponesNoExpiry) {
   complete_runs_with_three_minutes_left();
   set_clock_offsets({0, 1, 2, 3, 4}, -kEightDaysMs);
   restart_nodes({0, 1, 2, 3, 4});
@@ -459,14 +478,14 @@ TEST_F(SmallGroupExpiryTest, DISABLED_StartWithSlowClocksPostponesNoExpiry) {
   expect_timely_expiry();
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_SlowHolderAfterARestartPostponesNoExpiry) {
+TEST_F(SmallGroupExpiryTest, SlowHolderAfterARestartPostponesNoExpiry) {
   complete_runs_with_three_minutes_left();
   set_clock_offsets({4}, -kEightDaysMs);
   restart_nodes({0, 1, 2, 3, 4});
   expect_timely_expiry();
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_AbsentHolderAfterARestartPostponesNoExpiry) {
+TEST_F(SmallGroupExpiryTest, AbsentHolderAfterARestartPostponesNoExpiry) {
   complete_runs_with_three_minutes_left();
   restart_nodes({0, 1, 2, 3, 4});
   scenario_.get_loop().run_for(30s);

@@ -431,7 +431,7 @@ TEST_F(RecordQuorumTest, OldDisksForgetNoCreationAfterAFullRestartWithThreeAbsen
   EXPECT_TRUE(is_retryable(submit_run(2)));
 }
 
-// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
+// tests/known_issues/test_creation_quorum.py runs the next five tests, and expects them to fail.
 TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss) {
   form_cluster(15, 3);
   restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
@@ -465,6 +465,21 @@ TEST_F(RecordQuorumTest, DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoS
   ASSERT_TRUE(submit_run(3).has_run());
   crash_nodes({5});
   start_nodes({5});
+  run_for(20s);
+  EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
+}
+
+TEST_F(RecordQuorumTest, DISABLED_FullRestartBeforeANewDiskHasSettledBlocksNoSubmission) {
+  for (const char* domain : {"domain0", "domain0", "domain1"}) {
+    cluster_.add_node({.failure_domain = domain});
+  }
+  form_cluster(4, 4);
+  crash_nodes({0, 1, 2, 3, 4});
+  scenario_.get_node(2).get_disk() = {};
+  start_nodes({2});
+  run_for(20s);
+  crash_nodes({2, 5, 6});
+  start_nodes({0, 1, 3, 4, 5, 6});
   run_for(20s);
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
