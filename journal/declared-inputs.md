@@ -46,6 +46,9 @@ in open water are now data, where the comparison with their neighbours used to r
 
 **The stored report** is text in the job, outside the problem. It has paths and keys, which must not distinguish two submissions of equal arrays.
 
+**One interface for the model.** The client asked for the model's name in many functions. It now asks once, for a `ModelRules`. The worker keeps a
+second, smaller header, because a shared directory would have linked NetCDF into every node.
+
 ## What failed
 
 - Choices were first deduplicated by their middles. That hid `monthly-means` behind `daily-means` for the Atlas's January at noon

@@ -23,13 +23,13 @@
 #include "daemon/process_settings.h"
 #include "host/scratch_directory.h"
 #include "job/cluster_id_key.h"
-#include "ocean_heat/ocean_heat.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/gossip/cluster_identity.h"
 #include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
+#include "worker/loader/built_in_model.h"
 #include "worker/process/nice_values.h"
 
 namespace parareal {
@@ -222,7 +222,7 @@ class Daemon {
 
   std::vector<std::string> list_models() const {
     std::vector<std::string> models = model_registry_->get_names();
-    models.insert(models.begin(), get_model_id(ocean_heat::get_model()));
+    models.insert(models.begin(), get_model_id(get_built_in_model()));
     return models;
   }
 

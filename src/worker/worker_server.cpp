@@ -17,7 +17,6 @@
 #include "common/input_parts.h"
 #include "common/utf8.h"
 #include "host/scratch_directory.h"
-#include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
@@ -25,8 +24,8 @@
 #include "scheme/selection/problem_completion.h"
 #include "worker/description_files.h"
 #include "worker/gang/gang_roles.h"
+#include "worker/loader/built_in_model.h"
 #include "worker/loader/model_loader.h"
-#include "worker/loader/ocean_job_checks.h"
 #include "worker/process/daemon_channel.h"
 #include "worker/process/nice_values.h"
 #include "worker/process/process_tree.h"
@@ -176,7 +175,7 @@ class WorkerServer {
   Result<const PararealModel*> load_model(const pb::ModelSpecification& model) const {
     if (model.has_bundle())
       return load_bundled_model(model, bundle_cache_directory_, model.bundle().isolation());
-    if (model.name() == ocean_heat::get_model().name) return &ocean_heat::get_model();
+    if (model.name() == get_built_in_model().name) return &get_built_in_model();
     return make_error(ErrorCode::kInvalidArgument, "model.name={:?} has no bundle", model.name());
   }
 
@@ -203,9 +202,9 @@ class WorkerServer {
       RETURN_IF_ERROR(input);
       return inputs.emplace_back(*std::move(input)).arrays.front();
     };
-    RETURN_IF_ERROR(check_new_ocean_job(problem_, load_input));
+    RETURN_IF_ERROR(check_built_in_job(problem_, load_input));
     if (problem_.first_step_index() > 0) {
-      if (Result<void> checked = check_ocean_currents(problem_, load_input); !checked) {
+      if (Result<void> checked = check_built_in_inputs(problem_, load_input); !checked) {
         if (checked.error().code != ErrorCode::kInvalidArgument) return checked;
         response.set_divergence_error(checked.error().message);
       }

@@ -82,6 +82,12 @@ def test_repeated_forcing_gives_the_bits_of_one_run(
     assert compute_final_digest(cluster, job_path, first_id, model) == expected_sha256
 
 
+def test_other_layer_edges_are_refused(cluster, job_path, first_id):
+    model = {"region": REGION | {"layer_edges_m": [0, 10, 30, 65]}, "inputs": FORCING}
+    write_job(job_path, **JOB, continue_from=first_id, model=model)
+    assert "would change the grid" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
 def test_missing_values_are_refused_with_a_repeated_region(cluster, job_path, first_id):
     model = {"region": REGION, "inputs": {"surface_temperature": make_input("half_sst")}}
     write_job(job_path, **JOB, continue_from=first_id, model=model)

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cli/jobs/ocean_job.h"
 #include "netcdf/file/path_pattern.h"
 
 namespace parareal::cli {
@@ -11,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-// Moves the keys that netcdf::read_model_inputs reads from `model_table` to the result.
+// Moves the keys that a reader receives from `model_table` to the result.
 json extract_selection(json& model_table) {
   json selection = json::object();
   for (const char* key : {"name", "inputs", "region"}) {
@@ -25,11 +24,11 @@ json extract_selection(json& model_table) {
 
 Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
                                                     const std::filesystem::path& job_directory,
-                                                    LoadedJob& job,
+                                                    const Reader& read, LoadedJob& job,
                                                     const netcdf::InputArrays& grid) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
-      // read_model_inputs reports an error, with the name of the input.
+      // `read` reports an error, with the name of the input.
       const auto paths = netcdf::expand_path_pattern(job_directory, input["path"]);
       if (paths) std::ranges::copy(*paths, std::back_inserter(job.input_paths));
     }
@@ -40,10 +39,9 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
     key.second["grid"][name] = format_hex(compute_digest(array.values));
   }
   if (!entries_.contains(key)) {
-    Result<netcdf::ModelInputs> inputs = netcdf::read_model_inputs(selection, job_directory, grid);
+    Result<netcdf::ModelInputs> inputs = read(selection);
     RETURN_IF_ERROR(inputs);
     for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
-      selection["inputs"].update(add_input_range(name, array.values, job));
       const Result<json> parts =
           job.add_records(name, array.shape, array.shape[0], std::move(array.values));
       RETURN_IF_ERROR(parts);
@@ -56,7 +54,6 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
   model_table.update(entry.model_table);
   job.arrays = entry.arrays;
   job.missing_keys = entry.inputs.missing_keys;
-  job.max_adjustments = entry.inputs.max_adjustments;
   job.input_report = entry.inputs.report;
   return entry.inputs;
 }

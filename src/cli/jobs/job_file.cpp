@@ -8,7 +8,6 @@
 #include "cli/jobs/ensemble.h"
 #include "cli/jobs/job_description.h"
 #include "cli/jobs/job_resolver.h"
-#include "cli/jobs/ocean_job.h"
 #include "cli/jobs/resubmission.h"
 #include "cli/jobs/submission.h"
 #include "cli/support/console.h"
@@ -74,11 +73,11 @@ Result<void> load_document(json document, const fs::path& path, Batch& batch, si
 
 // The number of threads that may create the models of `jobs` concurrently.
 int choose_thread_count(const std::vector<LoadedJob>& jobs) {
-  // The memory that a plug-in needs is unknown.
-  if (!std::ranges::all_of(jobs, has_proved_model, &LoadedJob::get_problem)) return 1;
   double model_bytes = 0;
-  for (const LoadedJob& job : jobs)
-    model_bytes = std::max(model_bytes, estimate_ocean_memory_bytes(job.get_problem()));
+  for (const LoadedJob& job : jobs) {
+    if (!job.model_memory_bytes) return 1;
+    model_bytes = std::max(model_bytes, *job.model_memory_bytes);
+  }
   return static_cast<int>(
       std::clamp<double>(static_cast<double>(get_memory_limit_bytes()) / model_bytes, 1,
                          std::min(get_core_count(), kMaxValidationThreadCount)));

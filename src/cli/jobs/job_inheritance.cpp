@@ -90,8 +90,8 @@ void start_chain(json& document) {
 
 }  // namespace
 
-Result<void> inherit_job(const ContinuationSource& source, Continuation continuation,
-                         json& document, LoadedJob& job) {
+Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& source,
+                         Continuation continuation, json& document, LoadedJob& job) {
   if (!source.path.empty()) job.input_paths.push_back(source.path);
   const bool has_state = !continuation.state.empty();
   if (source.kind != Kind::kNone)
@@ -111,8 +111,8 @@ Result<void> inherit_job(const ContinuationSource& source, Continuation continua
   inherit_tolerances(earlier, document);
   inherit_output(earlier_job.job, document);
   if (source.kind == Kind::kRestartFile)
-    RETURN_IF_ERROR(keep_repeated_inputs(document["model"]["inputs"], earlier_job));
-  RETURN_IF_ERROR(inherit_model(earlier_job, document, job));
+    RETURN_IF_ERROR(keep_repeated_inputs(rules, document["model"]["inputs"], earlier_job));
+  RETURN_IF_ERROR(inherit_model(rules, earlier_job, document, job));
   if (source.starts_new_chain || !has_state) return {};
   return inherit_error_bound(continuation.error_bound, earlier, document);
 }

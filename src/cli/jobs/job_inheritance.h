@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/jobs/continuation.h"
+#include "cli/jobs/model_rules.h"
 
 namespace parareal::cli {
 
@@ -9,7 +10,7 @@ namespace parareal::cli {
 // the [model] keys, inputs, tolerances and [output] of the earlier job that `document` lacks. The
 // inputs of `document` have been read. The values of inherited inputs go to `job`. Without a state,
 // the job inherits the earlier job's initial state until the cluster replaces it.
-Result<void> inherit_job(const ContinuationSource& source, Continuation continuation,
-                         nlohmann::json& document, LoadedJob& job);
+Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& source,
+                         Continuation continuation, nlohmann::json& document, LoadedJob& job);
 
 }  // namespace parareal::cli

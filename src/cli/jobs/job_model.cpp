@@ -7,8 +7,8 @@
 #include "bundle/packing/bundle_builder.h"
 #include "cli/jobs/job_bundle.h"
 #include "cli/support/local_isolation.h"
-#include "ocean_heat/ocean_heat.h"
 #include "scheme/selection/model_id.h"
+#include "worker/loader/built_in_model.h"
 #include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
@@ -70,7 +70,7 @@ void add_model_option(Command& command) {
 }
 
 Result<const PararealModel*> load_job_model(const LoadedJob& job) {
-  if (has_proved_model(job.get_problem())) return &ocean_heat::get_model();
+  if (has_proved_model(job.get_problem())) return &get_built_in_model();
   const Result<fs::path> cache_directory = get_user_cache_directory();
   RETURN_IF_ERROR(cache_directory);
   const Result<std::shared_ptr<const PackedBundle>> packed = find_local_bundle(job);

@@ -12,8 +12,8 @@
 
 #include "cli/client/connection.h"
 #include "cli/jobs/continuation.h"
-#include "cli/jobs/current_adjuster.h"
 #include "cli/jobs/input_cache.h"
+#include "cli/jobs/model_rules.h"
 
 namespace parareal::cli {
 
@@ -32,16 +32,11 @@ class JobResolver {
                                                const nlohmann::json& varied_keys, LoadedJob& job);
 
  private:
-  Result<void> read_inputs(const ContinuationSource& source, const Continuation& continuation,
-                           const std::filesystem::path& job_directory, nlohmann::json& document,
-                           LoadedJob& job);
-  Result<std::vector<std::string>> validate_job(const nlohmann::json& given_document,
-                                                const nlohmann::json& varied_keys,
-                                                nlohmann::json& document, LoadedJob& job);
+  ModelRules& get_rules(const nlohmann::json& model_table);
 
   Connection& connection_;
   InputCache inputs_;
-  CurrentAdjuster currents_;
+  std::map<nlohmann::json, std::unique_ptr<ModelRules>> rules_;  // By model.name.
 };
 
 }  // namespace parareal::cli

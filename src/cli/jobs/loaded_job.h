@@ -38,6 +38,8 @@ struct LoadedJob {
   // If set, `arrays` may lack later parts of split inputs. This run has them, and its bundle.
   std::optional<RemoteRun> part_source{};
   int64_t storage_bytes = 0;  // That the run needs, once read_job_files has created the model.
+  // Roughly the peak memory of creating the model and perturbing its state, if that is known.
+  std::optional<double> model_memory_bytes{};
   // See resubmission.h. With a `predecessor_error`, `job` has only its name and predecessor, and
   // `submitted_status` replaces its submission.
   Digest overrides_digest{};
@@ -45,7 +47,6 @@ struct LoadedJob {
   std::optional<nlohmann::json> submitted_status{};
   // As in netcdf::ModelInputs. Only inspect_job_file returns a job with missing keys.
   std::vector<netcdf::InputError> missing_keys{};
-  std::map<std::string, std::optional<double>> max_adjustments{};
   nlohmann::json input_report = nlohmann::json::object();
   // The blobs of the job's bundle. Null if only the cluster has them, or if it accepts no job code.
   std::shared_ptr<const PackedBundle> packed_bundle{};

@@ -152,12 +152,6 @@ void apply_convention(TableReader& reader, InputOptions& options) {
   options.key_sources.emplace("time_stamp", options.key_sources.at("convention"));
 }
 
-std::optional<double> read_max_adjustment(TableReader& reader) {
-  const bool allows_any = reader.get_boolean("allow_adjustment").value_or(false);
-  const std::optional<double> limit = reader.get_number("max_adjustment", {0, 1});
-  return allows_any && !limit ? 1 : limit;
-}
-
 std::optional<std::vector<double>> read_missing_values(const json& table, TableReader& reader) {
   if (!table.contains("missing_value")) return std::nullopt;
   if (table["missing_value"] == json::array()) return std::vector<double>();
@@ -217,7 +211,6 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
       .land_value = reader.get_number("land_value", {-1e308, 1e308}),
       .use_valid_range = reader.get_boolean("use_valid_range"),
       .max_dry_fraction = reader.get_number("max_dry_fraction", {0, 1}),
-      .max_adjustment = read_max_adjustment(reader),
       .matched_paths = *std::move(paths),
       .is_edge_open = read_open_edges(table, reader),
       .are_edges_listed = table.contains("edges")};
@@ -228,6 +221,10 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                  "positive", "this key only for bathymetry and surface_heat_flux");
   reader.require(!table.contains("edges") || name == "boundary_temperature", "edges",
                  "this key only for boundary_temperature");
+  std::ignore = reader.get_boolean("allow_adjustment");
+  reader.require(
+      !reader.get_number("max_adjustment", {0, 1}) || table["max_adjustment"].is_number(),
+      "max_adjustment", "a number");
   for (const char* key : {"allow_adjustment", "max_adjustment"}) {
     reader.require(!table.contains(key) || name.ends_with("ward_velocity"), key,
                    "this key only for eastward_velocity and northward_velocity");
@@ -247,6 +244,11 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
   if (table.contains("convention")) apply_convention(reader, options);
   RETURN_IF_ERROR(reader.get_status());
   return options;
+}
+
+std::optional<double> parse_max_adjustment(const json& table) {
+  if (table.contains("max_adjustment")) return table["max_adjustment"].get<double>();
+  return table.value("allow_adjustment", false) ? std::optional(1.0) : std::nullopt;
 }
 
 Result<Region> parse_region(const json& table) {

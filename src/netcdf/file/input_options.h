@@ -105,7 +105,6 @@ struct InputOptions {
   std::optional<double> land_value = {};  // Missing on land, and data in open water.
   std::optional<bool> use_valid_range = {};
   std::optional<double> max_dry_fraction = {};
-  std::optional<double> max_adjustment = {};
   std::vector<std::filesystem::path> matched_paths;  // At least one.
   std::array<bool, kEdgeNames.size()> is_edge_open;
   bool are_edges_listed = false;
@@ -133,6 +132,8 @@ struct Region {
 
 Result<InputOptions> parse_input_options(const std::string& name, const nlohmann::json& table,
                                          const std::filesystem::path& job_directory);
+// The limit that the keys of a valid velocity input state, if any.
+std::optional<double> parse_max_adjustment(const nlohmann::json& table);
 Result<Region> parse_region(const nlohmann::json& table);
 
 // Prefixes the message with the input's key, file and variable.

@@ -3,16 +3,16 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "netcdf/input/record_selection.h"
-#include "netcdf/input/water_mask.h"
+#include "netcdf/file/input_options.h"
 
 namespace parareal::netcdf {
 
 // Summarizes an input on the model's grid, one record at a time.
 class ValueSummary {
  public:
-  // `mask` has the layout of `values`, or is empty if all of them count.
-  void add_record(const std::string& date, std::span<const double> values, const WaterMask& mask);
+  // `is_wet` has the layout of `values`, or is empty if all of them count.
+  void add_record(const std::string& date, std::span<const double> values,
+                  const std::vector<bool>& is_wet);
   nlohmann::json describe_values() const;
 
  private:
@@ -28,12 +28,8 @@ class ValueSummary {
 };
 
 nlohmann::json describe_decision(const Decision& decision);
-nlohmann::json describe_grid(const TargetGrid& grid);
 nlohmann::json describe_variable(const InputOptions& options, const Decisions& decisions,
                                  const ValueSummary& summary);
-nlohmann::json describe_ocean_input(const OceanField& field, const InputPlan& plan,
-                                    const ValueSummary& summary);
-
 // Returns one section of text for the grid and for each input. Its first line is its name.
 std::vector<std::string> format_input_report(const nlohmann::json& report);
 

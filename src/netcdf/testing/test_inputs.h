@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/digest.h"
-#include "netcdf/input/ocean_inputs.h"
+#include "netcdf/ocean/ocean_inputs.h"
 #include "netcdf/testing/test_file.h"
 
 namespace parareal::netcdf {
@@ -45,7 +45,7 @@ class InputsTest : public TemporaryDirectoryTest {
 
   Result<InputArrays> read_inputs() {
     nlohmann::json table = model;
-    const Result<ModelInputs> inputs = read_model_inputs(table, directory);
+    const Result<ModelInputs> inputs = read_ocean_inputs(table, directory);
     RETURN_IF_ERROR(inputs);
     if (!inputs->missing_keys.empty()) return refuse_missing_keys(inputs->missing_keys, {});
     return inputs->arrays;

@@ -1,0 +1,151 @@
+#include "cli/jobs/ocean/ocean_inheritance.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cli/jobs/model_inheritance.h"
+#include "job/job_json.h"
+#include "scheme/problem/ocean_defaults.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+Result<void> check_ocean_keys(const KeySet& changed_keys, const LoadedJob& earlier_job,
+                              const json& earlier_table) {
+  const json inputs = earlier_table.value("inputs", json::object());
+  const bool is_floor_generated =
+      !inputs.contains("initial_temperature") && !inputs.contains("bathymetry");
+  for (const std::string& key : changed_keys) {
+    if (key == "inputs.longitude" || key == "inputs.latitude" || key == "inputs.depth") {
+      return refuse_keys({"inputs", "region"}, earlier_job, "grid");
+    }
+    if (key == "grid" || key == "dx_m" || key == "depth_m")
+      return refuse_keys({key}, earlier_job, "grid");
+    if (key == "inputs.initial_temperature" || key == "inputs.bathymetry" ||
+        (key == "seed" && is_floor_generated)) {
+      return refuse_keys({key}, earlier_job, "coast and sea floor");
+    }
+    if (key == "start_date" || key == "time_offset_s")
+      return refuse_keys({key}, earlier_job, "clock");
+  }
+  return {};
+}
+
+// The value of a clock key of `table` in its normal form, which is null for the default.
+json normalize_clock_key(const json& table, const char* key) {
+  if (!table.contains(key)) return nullptr;
+  Result<pb::Job> job = parse_job({{"steps", 1}, {"slices", 1}, {"model", {{key, table[key]}}}});
+  if (!job) return table[key];
+  normalize_ocean_keys(*job->mutable_problem());
+  return format_job(*job).at("model").value(key, json());
+}
+
+// Empty if `job` has no such input.
+std::span<const double> find_input(const LoadedJob& job, std::string_view name) {
+  const auto& inputs = job.get_problem().model().inputs();
+  const auto input = std::ranges::find(inputs, name, &pb::ModelInput::name);
+  if (input == inputs.end()) return {};
+  return *job.arrays.at(input->blob().digest());
+}
+
+struct OpenEdges {
+  std::vector<std::string_view> names;
+  std::vector<double> wall_flags;  // See netcdf::kWallFlagsName.
+};
+
+// An open column has a surface value in every record, so the array's first row shows all of them.
+OpenEdges find_open_edges(const LoadedJob& job) {
+  std::span<const double> values = find_input(job, "boundary_temperature");
+  if (values.empty()) return {};
+  OpenEdges edges;
+  for (const std::string_view name : netcdf::kEdgeNames) {
+    const bool is_zonal = name == "south" || name == "north";
+    const size_t point_count = find_input(job, is_zonal ? "longitude" : "latitude").size();
+    const auto is_present = [](double value) { return !std::isnan(value); };
+    const bool is_open = std::ranges::any_of(values.first(point_count), is_present);
+    if (is_open) edges.names.push_back(name);
+    for (const double value : values.first(point_count))
+      edges.wall_flags.push_back(is_open && !is_present(value) ? 1 : 0);
+    values = values.subspan(point_count);
+  }
+  return edges;
+}
+
+}  // namespace
+
+void inherit_open_edges(const LoadedJob& earlier_job, json& document) {
+  const json::json_pointer input("/model/inputs/boundary_temperature");
+  if (!document.contains(input / "path") || document.contains(input / "edges")) {
+    return;
+  }
+  const std::vector<std::string_view> edges = find_open_edges(earlier_job).names;
+  if (edges.empty()) return;
+  document[input / "edges"] = edges;
+  if (edges.size() < netcdf::kEdgeNames.size()) document["inherits_edges"] = true;
+}
+
+netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
+  const KeySet grid_names{
+      "longitude",          "latitude", "depth", "bathymetry", netcdf::kWetFractionName,
+      "initial_temperature"};
+  netcdf::InputArrays grid;
+  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
+    if (!grid_names.contains(input.name())) continue;
+    grid[input.name()] = {{input.shape().begin(), input.shape().end()},
+                          *earlier_job.arrays.at(input.blob().digest())};
+  }
+  if (const OpenEdges edges = find_open_edges(earlier_job); !edges.names.empty())
+    grid[netcdf::kWallFlagsName] = {{std::ssize(edges.wall_flags)}, edges.wall_flags};
+  return grid;
+}
+
+Result<void> require_open_edges(const LoadedJob& earlier_job, const json& given_table,
+                                const json& table) {
+  const json::json_pointer input("/inputs/boundary_temperature");
+  const json earlier_table = format_job(earlier_job.job).at("model");
+  if (!earlier_table.contains(input) || !table.contains(input) ||
+      given_table.contains(input / "edges") || table[input] == earlier_table[input]) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.boundary_temperature differs from that of {}; expected its key "
+                    "edges, because a restart file does not record the open ones",
+                    earlier_job.source);
+}
+
+Result<void> require_equal_layers(const LoadedJob& earlier_job, const json& given_table,
+                                  const json& table) {
+  const json::json_pointer input("/inputs/depth_bounds");
+  if (!table.contains(input)) return {};
+  const json earlier_table = format_job(earlier_job.job).at("model");
+  // Earlier releases ignored a file's bounds.
+  const bool is_changed = earlier_table.contains(input)
+                              ? table[input] != earlier_table[input]
+                              : given_table.contains(json::json_pointer("/region/layer_edges_m"));
+  if (!is_changed) return {};
+  return refuse_keys({"inputs", "region"}, earlier_job, "grid");
+}
+
+Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earlier_table,
+                                 json& document) {
+  json& table = document["model"];
+  table["inputs"].erase("depth_bounds");  // See require_equal_layers.
+  for (const char* key : {"start_date", "time_offset_s"}) {
+    if (normalize_clock_key(table, key) == normalize_clock_key(earlier_table, key))
+      table.erase(key);
+  }
+  const KeySet changed_keys = merge_tables(earlier_table, table);
+  RETURN_IF_ERROR(check_ocean_keys(changed_keys, earlier_job, earlier_table));
+  if (changed_keys.contains("dt_s") && table["dt_s"].is_number()) {
+    // Step n is at time_offset_s + n * dt_s, and both runs must agree at n = first_step.
+    table["time_offset_s"] =
+        earlier_table.value("time_offset_s", 0.0) +
+        document["first_step"].get<double>() *
+            (earlier_table.at("dt_s").get<double>() - table["dt_s"].get<double>());
+  }
+  return {};
+}
+
+}  // namespace parareal::cli

@@ -1,0 +1,199 @@
+#include "cli/jobs/ocean/ocean_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "cli/jobs/ocean/current_adjuster.h"
+#include "cli/jobs/ocean/ocean_inheritance.h"
+#include "common/limits.h"
+#include "netcdf/input/input_report.h"
+#include "netcdf/ocean/ocean_field.h"
+#include "ocean_heat/problem/inputs.h"
+#include "scheme/model/model_instance.h"
+#include "worker/loader/built_in_model.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+using Kind = ContinuationSource::Kind;
+
+// Sets model.start_date of `document` to the date of its initial temperature, unless the job has
+// its own clock: a start_date or a first_step.
+void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, LoadedJob& job) {
+  const auto report_date = [&](const netcdf::Decision& date) {
+    if (job.input_report.contains("grid"))
+      job.input_report["grid"]["decisions"]["start_date"] = netcdf::describe_decision(date);
+  };
+  const json given_date = document["model"].value("start_date", json());
+  report_date(given_date.is_string() ? netcdf::Decision{given_date, "key start_date"}
+                                     : netcdf::Decision{"0001-01-01", "default"});
+  if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0)
+    return;
+  netcdf::Decision date;
+  if (inputs.initial_date) {
+    date = *inputs.initial_date;
+  } else {
+    const netcdf::KeyChoice& choice =
+        job.missing_keys.emplace_back(inputs.initial_date.error()).choices.at(0);
+    CHECK(choice.key == "start_date", "the first choice sets key={}", choice.key);
+    date = {json::parse(choice.value), "assumed key start_date"};
+  }
+  if (date.reading.empty()) return;
+  document["model"]["start_date"] = date.reading;
+  report_date(date);
+}
+
+// Replaces apply_initial_date for a job that starts from a raw file at `step_index`.
+Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step_index,
+                                 json& document, LoadedJob& job) {
+  const json& table = document["model"];
+  if (table.contains("start_date")) return {};
+  apply_initial_date(inputs, document, job);
+  if (step_index == 0 || !table.contains("start_date")) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "continue_from.path is a raw file, which has no clock; expected "
+                    "model.start_date, the date of step 0. That of initial_temperature is {}",
+                    table["start_date"].dump());
+}
+
+// Adds the array NAME_range for each input that is split into parts and needs one.
+void add_input_ranges(netcdf::InputArrays& arrays) {
+  for (const auto& [name, array] : arrays) {
+    if (std::span(array.values).size_bytes() <= size_t{kMaxBlobSizeBytes} ||
+        name.ends_with("velocity"))
+      continue;
+    double minimum = NAN, maximum = NAN;
+    for (const double value : array.values) {
+      minimum = std::fmin(minimum, value);
+      maximum = std::fmax(maximum, value);
+    }
+    arrays[name + ocean_heat::kRangeSuffix] = {{2}, {minimum, maximum}};
+  }
+}
+
+// Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
+// affect the result. `model_table` is that table with its inputs and continuation resolved.
+std::vector<std::string> find_ineffective_keys(const json& given_table, const json& model_table) {
+  const json inputs = model_table.value("inputs", json::object());
+  const bool has_temperature = inputs.contains("initial_temperature");
+  const bool has_floor = has_temperature || inputs.contains("bathymetry");
+  const bool has_levels = inputs.contains("depth");
+  const json::json_pointer level_count(has_levels ? "/inputs/depth/shape/0" : "/grid/2");
+  const bool has_one_level = model_table.contains(level_count) && model_table[level_count] == 1;
+
+  std::vector<std::string> warnings;
+  const auto check_key = [&](const char* key, bool is_ineffective, const char* reason) {
+    if (!is_ineffective || !given_table.contains(key)) return;
+    warnings.push_back(
+        fmt::format("model.{}={} has no effect, because {}", key, given_table[key].dump(), reason));
+  };
+  check_key("grid", has_levels, "model.inputs and model.region give the grid");
+  check_key("dx_m", inputs.contains("longitude"), "model.inputs and model.region give the grid");
+  check_key("depth_m", has_levels && has_floor, "model.inputs give the levels and the floor");
+  check_key("seed", has_temperature || (has_floor && inputs.contains(kInitialStateInputName)),
+            "neither the floor nor the initial state is generated");
+  check_key("peak_current_m_s",
+            inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"),
+            "model.inputs give the currents");
+  for (const char* key : {"vertical_diffusivity_m2_s", "convection"}) {
+    check_key(key, has_one_level, "the grid has one level");
+  }
+  return warnings;
+}
+
+double estimate_ocean_memory_bytes(const pb::Problem& problem) {
+  constexpr double kBytesPerCell = 120;
+  double cell_count = 2e6;  // The default grid.
+  for (const pb::ModelParameter& parameter : problem.model().parameters()) {
+    if (parameter.key() != "grid") continue;
+    const auto& sizes = parameter.numbers().values();
+    cell_count =
+        std::max(cell_count, std::reduce(sizes.begin(), sizes.end(), 1.0, std::multiplies()));
+  }
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    if (!input.name().starts_with("initial_")) continue;
+    cell_count =
+        std::max(cell_count, static_cast<double>(input.blob().size_bytes()) / sizeof(double));
+  }
+  return kBytesPerCell * cell_count;
+}
+
+class OceanRules : public ModelRules {
+ public:
+  Result<void> read_inputs(const ContinuationSource& source,
+                           const std::optional<LoadedJob>& earlier_job,
+                           const std::filesystem::path& job_directory, InputCache& cache,
+                           json& document, LoadedJob& job) const override {
+    const json given_table = document["model"];
+    netcdf::InputArrays grid;
+    if (earlier_job && source.kind == Kind::kRun) {
+      inherit_open_edges(*earlier_job, document);
+      grid = get_inherited_grid(*earlier_job);
+    }
+    const auto read = [&](json& table) {
+      Result<netcdf::ModelInputs> result = netcdf::read_ocean_inputs(table, job_directory, grid);
+      if (result) add_input_ranges(result->arrays);
+      return result;
+    };
+    const Result<netcdf::ModelInputs> inputs =
+        cache.read_inputs(document["model"], job_directory, read, job, grid);
+    RETURN_IF_ERROR(inputs);
+    if (source.kind == Kind::kRawFile)
+      return apply_raw_file_date(*inputs, source.raw_step_index, document, job);
+    if (!earlier_job) {
+      apply_initial_date(*inputs, document, job);
+      return {};
+    }
+    const bool has_layer_edges = given_table.contains(json::json_pointer("/region/layer_edges_m"));
+    if (source.kind == Kind::kRun && !has_layer_edges) return {};
+    if (source.kind == Kind::kRestartFile)
+      RETURN_IF_ERROR(require_open_edges(*earlier_job, given_table, document["model"]));
+    return require_equal_layers(*earlier_job, given_table, document["model"]);
+  }
+
+  bool is_given_input(const std::string& name) const override {
+    return std::ranges::count(netcdf::kOceanFieldTypes, name, &netcdf::OceanFieldType::name) > 0;
+  }
+
+  Result<void> inherit_keys(const LoadedJob& earlier_job, const json& earlier_table, json& document,
+                            const LoadedJob&) const override {
+    return inherit_ocean_model(earlier_job, earlier_table, document);
+  }
+
+  Result<std::vector<std::string>> complete_job(const json& given_document, const json& varied_keys,
+                                                json& document, LoadedJob& job) override {
+    std::vector<std::string> warnings;
+    RETURN_IF_ERROR(currents_.adjust_currents(given_document, document, job, warnings));
+    if (const auto causes = find_ineffective_keys(varied_keys, document["model"]);
+        !causes.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}; expected ensemble.values to vary only keys that change the result",
+                        causes.front());
+    }
+    std::vector<std::shared_ptr<const std::vector<double>>> arrays;
+    const auto load_input = [&](int index) -> Result<std::span<const double>> {
+      const auto array = job.load_input(job.get_problem().model().inputs(index));
+      RETURN_IF_ERROR(array);
+      return std::span(*arrays.emplace_back(*array));
+    };
+    RETURN_IF_ERROR(check_built_in_job(job.get_problem(), load_input,
+                                       given_document.at("model").contains("start_date")));
+    std::ranges::move(find_ineffective_keys(given_document.at("model"), document["model"]),
+                      std::back_inserter(warnings));
+    job.model_memory_bytes = estimate_ocean_memory_bytes(job.get_problem());
+    return warnings;
+  }
+
+ private:
+  CurrentAdjuster currents_;
+};
+
+}  // namespace
+
+std::unique_ptr<ModelRules> make_ocean_rules() { return std::make_unique<OceanRules>(); }
+
+}  // namespace parareal::cli

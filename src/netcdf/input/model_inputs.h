@@ -1,0 +1,46 @@
+// The arrays that a job's [model.inputs] table refers to, read from NetCDF files.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+
+#include "netcdf/input/key_resolver.h"
+
+namespace parareal::netcdf {
+
+// A row-major array in which NaN marks a missing value.
+struct InputArray {
+  std::vector<int64_t> shape;
+  std::vector<double> values;
+};
+
+using InputArrays = std::map<std::string, InputArray>;
+
+struct ModelInputs {
+  InputArrays arrays;
+  // If there are any, the job must be refused: everything else assumes the first choice of each.
+  std::vector<InputError> missing_keys;
+  // The date of the initial state, if an input gives one. An error applies only to a job that uses
+  // the date.
+  InputResult<Decision> initial_date = Decision();
+  nlohmann::json report = nlohmann::json::object();  // See input_report.h.
+};
+
+// Fails if an array of this shape exceeds the size limit of a blob.
+Result<void> check_input_size(std::span<const int64_t> shape, bool can_split = false);
+
+using InputReader = std::function<Result<void>(const nlohmann::json& tables, KeyResolver& keys,
+                                               ModelInputs& result)>;
+
+// Removes the key `inputs` from `model_table`, a job's [model] table, and calls `read` with it.
+// Paths are relative to `job_directory`. An error lists the keys that were missing before it.
+Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
+                                      const std::filesystem::path& job_directory,
+                                      const InputReader& read);
+
+// As read_model_inputs, with each variable unpacked, in the file's axis order and units.
+Result<ModelInputs> read_plain_inputs(nlohmann::json& model_table,
+                                      const std::filesystem::path& job_directory);
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,191 @@
+#include "netcdf/ocean/input_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "netcdf/file/value_mask.h"
+#include "netcdf/time/time_axis.h"
+
+namespace parareal::netcdf {
+namespace {
+
+std::vector<KeyChoice> list_unit_choices(const OceanField& field) {
+  static const std::multimap<Quantity, std::pair<const char*, const char*>> kUnits = {
+      {Quantity::kTemperature, {"degC", "degrees Celsius"}},
+      {Quantity::kTemperature, {"K", "kelvins"}},
+      {Quantity::kLength, {"m", "metres"}},
+      {Quantity::kSpeed, {"m/s", "metres per second"}},
+      {Quantity::kSpeed, {"cm/s", "centimetres per second"}},
+      {Quantity::kHeatFlux, {"W/m^2", "a flux"}},
+      {Quantity::kHeatFlux, {"J/m^2", "an accumulated flux, which also needs period_s"}}};
+  std::vector<KeyChoice> choices;
+  for (const auto& [quantity, units] : kUnits) {
+    if (quantity != field.type.quantity) continue;
+    choices.push_back(
+        field.options.make_choice("units", fmt::format("\"{}\"", units.first), units.second));
+  }
+  return choices;
+}
+
+// The longest period comes first, because it gives the smallest, and so a plausible, flux.
+InputError request_period(const InputOptions& options, std::span<const SelectedRecord> records) {
+  const auto [shortest, longest] =
+      std::ranges::minmax(records, {}, &SelectedRecord::get_interval_s);
+  const double interval_s = shortest.get_interval_s();
+  std::set<double, std::greater<>> periods_s = {86400, 21600, 10800, 3600};
+  std::vector<KeyChoice> choices;
+  if (interval_s > 0) {
+    std::erase_if(periods_s, [&](double period_s) { return period_s > interval_s; });
+    if (interval_s == longest.get_interval_s()) {
+      periods_s.insert(interval_s);
+    } else {
+      choices.push_back(options.make_choice(
+          "period_s", R"("interval")", "a value is the energy of its record's whole interval"));
+    }
+  }
+  for (const double period_s : periods_s) {
+    choices.push_back(
+        options.make_choice("period_s", fmt::to_string(period_s),
+                            fmt::format("a value is the energy of {:g} h", period_s / 3600)));
+  }
+  return {{ErrorCode::kInvalidArgument,
+           "an energy in J/m^2 needs its accumulation time, which is not that of the time axis if "
+           "a tool averaged or selected records"},
+          choices,
+          "Any other period is valid too. Running totals must be differenced first (cdo deltat)."};
+}
+
+class ConversionPlanner {
+ public:
+  explicit ConversionPlanner(InputPlan& plan) : plan_(plan) {}
+
+  // `records` are those of `plan` that lie in `file`.
+  InputResult<void> add_conversions(const OceanField& file,
+                                    std::span<SelectedRecord* const> records) {
+    const Variable& variable = file.source.get_variable();
+    const InputOptions& options = file.options;
+    InputResult<UnitConversion> conversion = decide_units(file);
+    RETURN_IF_ERROR(conversion);
+    if (conversion->is_accumulated) RETURN_IF_ERROR(decide_period(options));
+    bool is_sign_declared = true;
+    if (file.type.quantity == Quantity::kHeatFlux) {
+      const InputResult<Direction> direction = find_flux_direction(variable, options);
+      RETURN_IF_ERROR(direction);
+      conversion->multiplier *= direction->sign;
+      add_decision("sign", {fmt::format("a positive value of the file {} the ocean",
+                                        direction->sign > 0 ? "warms" : "cools"),
+                            direction->source});
+    } else if (file.type.quantity == Quantity::kLength) {
+      const std::optional<Direction> direction = find_depth_direction(variable, options);
+      is_sign_declared = direction.has_value();
+      if (direction) conversion->multiplier *= direction->sign;
+      add_decision("sign",
+                   direction
+                       ? Decision{direction->sign > 0 ? "depths" : "elevations", direction->source}
+                       : Decision{"the magnitude is the depth", "default for values of one sign"});
+    }
+    add_decision("missing_values", describe_missing_values(variable, options));
+    for (SelectedRecord* record : records) {
+      record->conversion = *conversion;
+      record->is_sign_declared = is_sign_declared;
+      if (conversion->is_accumulated)
+        record->conversion.divisor *= options.period_s.value_or(record->get_interval_s());
+      CHECK(record->conversion.divisor > 0, "{} has no period", format_record(*record));
+    }
+    return {};
+  }
+
+ private:
+  // The files of one input may differ.
+  void add_decision(const char* aspect, const Decision& decision) {
+    const auto [entry, is_new] = plan_.decisions.emplace(aspect, decision);
+    if (!is_new && entry->second.reading != decision.reading)
+      plan_.decisions.emplace(fmt::format("{}_of_other_files", aspect), decision);
+  }
+
+  InputResult<UnitConversion> decide_units(const OceanField& file) {
+    const Variable& variable = file.source.get_variable();
+    const bool has_key = !file.options.units.empty();
+    const Result<UnitConversion> conversion = parse_units(
+        file.type.quantity, has_key ? file.options.units : variable.get_text_attribute("units"));
+    if (!conversion && !has_key)
+      return InputError(conversion.error(), list_unit_choices(file),
+                        "Otherwise select another `variable`.");
+    RETURN_IF_ERROR(conversion);
+    const double factor = conversion->multiplier / conversion->divisor;
+    add_decision(
+        "units",
+        {fmt::format("{} = value{}{}", conversion->is_accumulated ? "J/m^2" : file.type.units,
+                     factor == 1 ? "" : fmt::format(" * {:g}", factor),
+                     conversion->offset == 0 ? "" : fmt::format(" - {:g}", -conversion->offset)),
+         has_key ? file.options.key_sources.at("units") : describe_attribute(variable, "units")});
+    return conversion;
+  }
+
+  InputResult<void> decide_period(const InputOptions& options) {
+    if (plan_.decisions.contains("period")) return {};
+    if (!options.period_s &&
+        (!options.has_interval_period ||
+         std::ranges::count(plan_.records, 0, &SelectedRecord::get_interval_s) > 0)) {
+      return request_period(options, plan_.records);
+    }
+    add_decision("period", {options.period_s ? fmt::format("divided by {:g} s", *options.period_s)
+                                             : "divided by each record's interval",
+                            options.key_sources.at("period_s")});
+    return {};
+  }
+
+  InputPlan& plan_;
+};
+
+InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index) {
+  // The neighbouring records show the length of the interval.
+  const size_t first_index = record_index == 0 ? 0 : record_index - 1;
+  const size_t end_index = std::clamp<size_t>(field.source.get_length(kTime), 1, record_index + 2);
+  const size_t index = record_index - first_index;
+  const Result<RecordTimes> times =
+      field.source.read_record_times(first_index, end_index - first_index);
+  if (!times)
+    return InputError(times.error(),
+                      {{"model", "start_date", R"("0001-01-01")", "or any other date of step 0"}});
+  const InputResult<RecordCentres> centres = locate_record_centres(*times, field.options, index);
+  if (centres) {
+    return Decision{format_start_date(times->calendar, centres->records[index].day_number),
+                    fmt::format("initial_temperature lies at {}: {}", centres->decision.reading,
+                                centres->decision.source)};
+  }
+  InputError error = centres.error();
+  const std::string stamp = format_start_date(times->calendar, times->records[index].stamp);
+  error.choices.insert(error.choices.begin(), {"model", "start_date", fmt::format("\"{}\"", stamp),
+                                               "or any other date of step 0"});
+  error.remedy.clear();
+  return error;
+}
+
+}  // namespace
+
+InputResult<InputPlan> plan_input(const OceanField& field) {
+  InputResult<InputPlan> plan = select_records(field);
+  RETURN_IF_ERROR(plan);
+  std::map<std::filesystem::path, std::vector<SelectedRecord*>> records_by_path;
+  for (SelectedRecord& record : plan->records) records_by_path[record.path].push_back(&record);
+  plan->file_count = records_by_path.size();
+  ConversionPlanner planner(*plan);
+  for (const auto& entry : records_by_path) {
+    RETURN_IF_ERROR(visit_file(field, entry.first, [&](const OceanField& file) {
+      return planner.add_conversions(file, entry.second);
+    }));
+  }
+  return plan;
+}
+
+InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan) {
+  if (!field.source.has_time_coordinate()) return Decision();
+  InputResult<Decision> date = locate_initial_record(field, plan.records.front().index);
+  if (date) return date;
+  return add_input_context(field.options,
+                           date.error().add_context("the date of step 0 is unknown"));
+}
+
+}  // namespace parareal::netcdf

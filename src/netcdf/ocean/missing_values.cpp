@@ -1,0 +1,176 @@
+#include "netcdf/ocean/missing_values.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "netcdf/ocean/field_converter.h"
+
+namespace parareal::netcdf {
+namespace {
+
+// The share of the wet points that may be missing away from the coast, as on islands and seamounts
+// that only one data set has. journal/dated-forcing.md has the measured shares.
+double get_max_missing_share(const OceanFieldType& type) { return type.has_depth ? 0.03 : 0.05; }
+
+bool is_missing(double value) { return std::isnan(value); }
+
+class RecordChecker {
+ public:
+  RecordChecker(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,
+                std::span<const double> values, bool is_dated)
+      : field_(field),
+        grid_(grid),
+        mask_(mask),
+        columns_(list_columns(field.type, grid)),
+        has_any_value_(mask.size()),
+        is_dated_(is_dated) {
+    for (size_t offset = 0; offset < values.size(); offset += mask.size()) {
+      for (size_t point = 0; point < mask.size(); ++point) {
+        if (!std::isnan(values[offset + point])) has_any_value_[point] = true;
+      }
+    }
+  }
+
+  // An input that cannot vary in time selects one `record` of `file`, so errors in the others are
+  // ignored.
+  void add_adjacent_records(const OceanField& file, const SelectedRecord& record) {
+    for (const size_t index : {record.index - 1, record.index + 1}) {
+      if (index >= file.source.get_length(kTime)) continue;
+      SelectedRecord adjacent = record;
+      adjacent.index = index;
+      const InputResult<ConvertedRecords> converted =
+          convert_records(file, {&adjacent, 1}, grid_, mask_);
+      if (!converted) continue;
+      for (size_t point = 0; point < mask_.size(); ++point) {
+        // A zero may be a fill value.
+        if (std::abs(converted->field.values[point]) > 0) has_any_value_[point] = true;
+      }
+    }
+  }
+
+  Result<void> check_record(std::span<const double> record) const {
+    if (!field_.type.is_on_edges) return check_columns(record, 0, columns_.size(), "the water");
+    size_t begin = 0;
+    for (size_t edge = 0; edge < kEdgeNames.size(); ++edge) {
+      const size_t end = begin + get_edge_window(grid_, edge).count_columns();
+      if (field_.options.is_edge_open[edge]) {
+        RETURN_IF_ERROR(check_columns(
+            record, begin, end, fmt::format("the water of the edge \"{}\"", kEdgeNames[edge])));
+      }
+      begin = end;
+    }
+    return {};
+  }
+
+ private:
+  // Returns why a missing value in the water cannot be land in its file, or null.
+  const char* find_contradiction(std::span<const double> record, size_t point) const {
+    const size_t point_below = point + columns_.size();
+    // A climatology of surface observations lacks some months in remote cells.
+    const bool has_fixed_mask = field_.type.has_depth || (is_dated_ && mask_[point].is_interior);
+    if (has_fixed_mask && has_any_value_[point]) return "another record has one";
+    if (point_below < record.size() && mask_[point_below].wet_fraction > 0 &&
+        !std::isnan(record[point_below])) {
+      return "the level below has one";
+    }
+    const std::vector<double>& wall_flags = field_.options.wall_flags;
+    if (point < wall_flags.size() && wall_flags[point] != 0) return nullptr;
+    if (field_.options.are_edges_listed && point < columns_.size()) return "`edges` lists it";
+    return nullptr;
+  }
+
+  Result<void> check_columns(std::span<const double> record, size_t begin, size_t end,
+                             std::string_view region_name) const {
+    size_t wet_count = 0, missing_count = 0, offshore_count = 0, example = 0;
+    for (size_t offset = 0; offset < record.size(); offset += columns_.size()) {
+      for (size_t point = offset + begin; point < offset + end; ++point) {
+        if (mask_[point].wet_fraction == 0) continue;
+        ++wet_count;
+        if (!std::isnan(record[point])) continue;
+        if (const char* contradiction = find_contradiction(record, point)) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "has a missing value in {} at {}, although {}", region_name,
+                            format_point(point), contradiction);
+        }
+        const bool is_offshore = mask_[point].is_interior || has_any_value_[point];
+        if (++missing_count == 1 || is_offshore) example = point;
+        if (is_offshore) ++offshore_count;
+      }
+    }
+    // An edge may lie along a coast.
+    const bool is_empty =
+        missing_count > 0 && missing_count == wet_count && !field_.type.is_on_edges;
+    if (!is_empty && offshore_count <= get_max_missing_share(field_.type) * wet_count) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "has missing values at {} of {} points in {}, such as {}", missing_count,
+                      wet_count, region_name, format_point(example));
+  }
+
+  std::string format_point(size_t point) const {
+    const size_t column = columns_[point % columns_.size()];
+    const size_t nx = grid_[kLongitude].size();
+    return fmt::format("longitude {:g}, latitude {:g}", grid_[kLongitude][column % nx],
+                       grid_[kLatitude][column / nx]) +
+           (field_.type.has_depth
+                ? fmt::format(", depth {:g} m", grid_[kDepth][point / columns_.size()])
+                : "");
+  }
+
+  const OceanField& field_;
+  const TargetGrid& grid_;
+  const WaterMask& mask_;
+  std::vector<size_t> columns_;
+  std::vector<bool> has_any_value_;  // For each point, over all records.
+  bool is_dated_;
+};
+
+}  // namespace
+
+Result<void> check_empty_records(const OceanField& field, std::span<const SelectedRecord> records,
+                                 std::span<const double> values) {
+  if (!field.type.is_on_edges && std::ranges::all_of(values, is_missing)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "every value in the region is missing; check the keys `variable`, "
+                      "time_index and model.region");
+  }
+  const size_t record_size = values.size() / records.size();
+  for (size_t index = 0; !field.type.has_depth && index < records.size(); ++index) {
+    if (!std::ranges::all_of(values.subspan(index * record_size, record_size), is_missing))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has only missing values in the region; select other records with "
+                      "`path` or time_index",
+                      format_record(records[index]));
+  }
+  return {};
+}
+
+InputResult<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
+                                       const WaterMask& mask,
+                                       std::span<const SelectedRecord> records,
+                                       std::span<const double> values) {
+  if (field.options.allows_missing || std::ranges::none_of(values, is_missing)) return {};
+  RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
+  if (!field.type.can_vary_in_time) {
+    RETURN_IF_ERROR(visit_file(field, records[0].path, [&](const OceanField& file) {
+      checker.add_adjacent_records(file, records[0]);
+      return Result<void>();
+    }));
+  }
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Result<void> status =
+        checker.check_record(values.subspan(index * mask.size(), mask.size()));
+    if (status) continue;
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument, "{} {}", format_record(records[index]),
+                   status.error().message),
+        {field.options.make_choice(
+            "allow_missing", "true",
+            fmt::format("a missing value means {}", field.type.get_missing_value_meaning()))},
+        fmt::format("Otherwise select other data with `path`, time_index or {}.",
+                    field.type.is_on_edges ? "`edges`" : "model.region"));
+  }
+  return {};
+}
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,24 @@
+// The model's grid, from the job's region and the axes of its first input.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "netcdf/ocean/ocean_field.h"
+
+namespace parareal::netcdf {
+
+InputResult<TargetGrid> make_target_grid(const OceanField& reference, const Region& region);
+
+struct Layers {
+  std::vector<double> edges_m;  // From the surface; empty if layers end midway between the levels.
+  Decision decision;
+};
+
+// Returns the layers of `levels_m`, the grid's levels. A continuation has no new grid, and keeps
+// its layers.
+InputResult<Layers> select_layers(const OceanField& reference, const Region& region,
+                                  std::span<const double> levels_m, bool is_new_grid);
+
+}  // namespace parareal::netcdf

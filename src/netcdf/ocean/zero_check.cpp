@@ -1,0 +1,82 @@
+#include "netcdf/ocean/zero_check.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace parareal::netcdf {
+
+void ZeroCheck::add_chunk(const SourceChunk& chunk, const ValueMask& mask) {
+  std::span<const double> values = chunk.values;
+  const size_t plane_size =
+      values.size() / (chunk.record_indexes.size() * chunk.level_indexes.size());
+  for (const size_t record_index : chunk.record_indexes) {
+    RecordCounts& record = counts_[record_index];
+    for (const size_t level_index : chunk.level_indexes) {
+      Counts& level = record.levels[level_index];
+      for (const double value : values.first(plane_size)) {
+        record.has_missing_value |= std::isnan(value);
+        if (!std::isnan(value)) ++level.present_count;
+        if (mask.is_stored_as(value, zero_)) ++level.zero_count;
+      }
+      record.has_nonzero_value |= level.zero_count < level.present_count;
+      has_zeros_ |= level.zero_count > 0;
+      values = values.subspan(plane_size);
+    }
+  }
+}
+
+InputResult<void> ZeroCheck::check_levels() const {
+  // Measured temperatures, also when rounded to 0.01 K, have far fewer zeros.
+  constexpr double kMaxZeroShare = 0.01;
+  for (const SelectedRecord& record : records_) {
+    const auto counts = counts_.find(record.index);
+    if (counts == counts_.end() ||
+        (counts->second.has_missing_value && field_.type.quantity != Quantity::kTemperature)) {
+      continue;
+    }
+    for (const auto& [level_index, level] : counts->second.levels) {
+      if (level.zero_count <= kMaxZeroShare * level.present_count) continue;
+      return request_key(
+          fmt::format("{} of {} values{} of {} are {:g}", level.zero_count, level.present_count,
+                      field_.type.has_depth ? fmt::format(" in level {}", level_index) : "",
+                      format_record(record), zero_));
+    }
+  }
+  return {};
+}
+
+InputResult<void> ZeroCheck::check_land(const RegriddedField& masked,
+                                        const RegriddedField& unmasked) const {
+  for (size_t offset = 0; offset < masked.values.size(); offset += water_.size()) {
+    double dry_sum = 0, dry_zero_sum = 0;
+    for (size_t point = 0; point < water_.size(); ++point) {
+      // Fractions of the cell. Its missing values, and then its zeros, lie in its dry part.
+      const double valid = unmasked.valid_fractions[offset + point];
+      const double dry = std::max(0.0, valid - water_[point].wet_fraction);
+      dry_sum += dry;
+      dry_zero_sum += std::min(dry, valid - masked.valid_fractions[offset + point]);
+    }
+    if (2 * dry_zero_sum <= dry_sum) return {};
+  }
+  return request_key(fmt::format("most values on the job's land are {:g}", zero_));
+}
+
+InputError ZeroCheck::request_key(const std::string& cause) const {
+  const InputOptions& options = field_.options;
+  const bool is_temperature = field_.type.quantity == Quantity::kTemperature;
+  std::vector choices = {make_missing_value_choice(options, std::nullopt)};
+  // A record must keep a value.
+  if (std::ranges::all_of(counts_,
+                          [](const auto& entry) { return entry.second.has_nonzero_value; }))
+    choices.insert(is_temperature ? choices.begin() : choices.end(),
+                   make_missing_value_choice(options, zero_));
+  const auto is_partly_dry = [](const WaterPoint& point) { return point.wet_fraction < 1; };
+  if (!is_temperature && has_known_land(water_) && std::ranges::any_of(water_, is_partly_dry)) {
+    choices.insert(choices.begin(), options.make_choice("land_value", "0",
+                                                        "0 marks land, and is data in open water"));
+  }
+  return {{ErrorCode::kInvalidArgument, cause + ", which may be an undeclared fill value"},
+          choices};
+}
+
+}  // namespace parareal::netcdf
