@@ -524,6 +524,7 @@ components:
           description: The node takes no work, because most of its links are broken or very slow.
         models: { $ref: "#/components/schemas/Strings", description: NAME@VERSION of the built-in model; the names of the registered ones. }
         allow_job_code: { type: boolean, description: It runs bundles that clients upload. }
+        cpu_class: { type: string }
         bundle_runtimes:
           $ref: "#/components/schemas/Strings"
           description: The origin, isolation and scheme of each kind of bundle that it runs.
@@ -603,6 +604,12 @@ components:
           description: The keys of `model`, such as `rate` or `inputs.target`, that the model need not read. A run's job lists the unread ones.
         inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
+        cpu_class:
+          type: string
+          maxLength: 64
+          description: >
+            Of every node that solves the job. Unless its bundle is cpu_independent, a plug-in gets
+            the class with the most solve slots.
         model_bundle: { $ref: "#/components/schemas/ModelBundle" }
         slices: { type: integer, minimum: 1, maximum: 4096 }
         tolerance: { type: number, minimum: 0, default: 0.001 }
@@ -693,6 +700,7 @@ components:
           $ref: "#/components/schemas/Sha256"
           description: Runs with equal digests have bitwise-equal results.
         bundle_sha256: { $ref: "#/components/schemas/Sha256", description: Of a plug-in. }
+        cpu_class: { type: string, description: Absent if any node may solve the run. }
         isolation: { enum: [namespace, none], description: With which the nodes run that bundle. }
         awaits_model: { const: true, description: Present while it waits for `parareal model attach`. }
         record_holders: { $ref: "#/components/schemas/Strings" }

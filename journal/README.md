@@ -73,6 +73,8 @@ open ones.
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |
 | [restart-files](restart-files.md) | What can be continued, and how does a state keep its clock and bound outside the cluster? |
 | [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
+| [bundle-packing](bundle-packing.md) | Which files go into a model's bundle, and what does an edit cost? |
+| [cpu-classes-and-samples](cpu-classes-and-samples.md) | How does a run exclude bits that depend on the CPU or the process? |
 | [mpi-executables](mpi-executables.md) | How do MPI executables run, and why are ranks across nodes not planned? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 | [tile-layout](tile-layout.md) | How are tiles laid out, how are undeclared costs learnt, and what does a model see of its gang? |

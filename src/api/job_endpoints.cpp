@@ -24,6 +24,7 @@ using nlohmann::json;
 struct Submission {
   std::string request_id;
   pb::ModelSpecification submitted_model;
+  bool has_default_cpu_class;
   std::optional<double> predecessor_error_bound;
   bool inherits_currents;
   Responder respond;
@@ -66,6 +67,7 @@ void submit_complete_job(Service& service, const Submission& submission, const p
   const Responder& respond = submission.respond;
   pb::ClientRequest request;
   request.mutable_submit()->set_request_id(submission.request_id);
+  request.mutable_submit()->set_has_default_cpu_class(submission.has_default_cpu_class);
   if (submission.predecessor_error_bound)
     request.mutable_submit()->set_predecessor_error_bound(*submission.predecessor_error_bound);
   *request.mutable_submit()->mutable_job() = job;
@@ -119,9 +121,12 @@ void submit_job(Service& service, const std::string& request_id, const pb::Job& 
     if (given_job.awaits_predecessor())
       bounded_job.set_inherited_error_bound(given_job.inherited_error_bound());
     const Submission submission{
-        request_id, given_job.problem().model(),
+        request_id,
+        given_job.problem().model(),
+        given_job.problem().cpu_class().empty(),
         predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
-        predecessor && inherits_currents(given_job, predecessor->job()), respond};
+        predecessor && inherits_currents(given_job, predecessor->job()),
+        respond};
     refuse_new_run(service, submission, check_initial_state(given_job, predecessor),
                    [&service, submission, bounded_job] {
                      validate_and_submit_job(service, submission, bounded_job);

@@ -4,6 +4,7 @@
 #include <array>
 #include <csignal>
 
+#include "api/cpu_class_choice.h"
 #include "api/limits.h"
 #include "api/node_client.h"
 #include "job/job_conditions.h"
@@ -15,19 +16,24 @@ namespace {
 constexpr size_t kMaxRunningValidationCount = 2;
 
 // A node that is down or draining counts, since it may return.
-Result<CompletedProblem> check_slots_per_solve(CompletedProblem completed,
-                                               const pb::ClusterStatus& cluster) {
-  const pb::Problem& problem = completed.problem;
+Result<void> check_slots_per_solve(const pb::Problem& problem, const pb::ClusterStatus& cluster) {
   int max_slot_count = 0;
   for (const pb::MemberStatus& member : cluster.members()) {
     if (member.mode() == pb::NODE_MODE_REMOVED) continue;
     max_slot_count = std::max(max_slot_count, member.solve_slot_count());
   }
-  if (problem.slots_per_solve() <= max_slot_count) return completed;
+  if (problem.slots_per_solve() <= max_slot_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "slots_per_solve={} does not fit on any node; expected at most {}, the largest "
                     "solve_slots in the cluster",
                     problem.slots_per_solve(), max_slot_count);
+}
+
+Result<CompletedProblem> fit_problem_to_cluster(CompletedProblem completed,
+                                                const pb::ClusterStatus& cluster) {
+  RETURN_IF_ERROR(check_slots_per_solve(completed.problem, cluster));
+  RETURN_IF_ERROR(choose_cpu_class(cluster, completed.problem));
+  return completed;
 }
 
 // An error that another node may not have is kUnavailable, so that the client fails over.
@@ -65,13 +71,14 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
                                 const Callback<CompletedProblem>& callback) {
   backend.complete_problem(submitted_problem, [&backend, model = submitted_problem.model(),
                                                callback](Result<CompletedProblem> problem) {
-    if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
+    if (problem && problem->problem.slots_per_solve() <= 1 && !needs_cpu_class(problem->problem))
+      return callback(std::move(problem));
     get_cluster_status(
         backend, [problem, model, callback](const Result<pb::ClusterStatus>& cluster) {
           if (!problem)
             return callback(cluster ? attribute_validation_error(problem.error(), model, *cluster)
                                     : problem.error());
-          callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
+          callback(cluster ? fit_problem_to_cluster(*problem, *cluster) : cluster.error());
         });
   });
 }

@@ -107,6 +107,7 @@ json format_run(const pb::RunStatus& run) {
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
+  if (!run.cpu_class().empty()) document["cpu_class"] = run.cpu_class();
   if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
   if (run.awaits_model()) document["awaits_model"] = true;
   if (run.recomputing_slice_count() > 0)
@@ -226,6 +227,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
          {"bad_links", member.has_bad_links()},
          {"models", member.models()},
          {"allow_job_code", std::ranges::any_of(member.bundle_runtimes(), is_uploaded_runtime)},
+         {"cpu_class", member.cpu_class()},
          {"bundle_runtimes", member.bundle_runtimes()},
          {"memory_bytes", member.memory_bytes()},
          {"load", member.load()}});

@@ -99,6 +99,7 @@ void BundleResolver::list_bundle_blobs(Resolution resolution, const Bundle& bund
         resolution.model_name, format_hex(resolution.bundle.digest())));
   }
   resolution.bundle.set_isolation(policy_.get_isolation());
+  resolution.bundle.set_is_cpu_dependent(!bundle.settings.is_cpu_independent);
   pb::ManifestBlobs& blobs = *resolution.bundle.mutable_blobs();
   blobs.Clear();
   std::vector<Digest> digests;

@@ -199,6 +199,7 @@ class Daemon {
         .command = {.directories = &*worker_directories_,
                     .heartbeat_interval = config_.node.heartbeat_interval,
                     .bundle_cache_directory = config_.bundle_cache_directory}};
+    options.cpu_class = config_.node.cpu_class;
     options.max_idle_count *= config_.node.solve_slot_count;
     options.max_resident_size_bytes *= config_.node.solve_slot_count;
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "bundle/model_directory.h"
+#include "common/cpu_class.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "daemon/logger.h"
@@ -148,6 +149,8 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);
   config.disk_share = reader.get_number("disk_share", 1e-6, 1, 1);
+  config.node.cpu_class = reader.get_text("cpu_class", kMaxCpuClassSizeBytes, detect_cpu_class());
+  if (config.node.cpu_class.empty()) reader.refuse_value("cpu_class", "a non-empty string");
   config.allows_job_code = reader.get_boolean("allow_job_code", false);
   config.isolation = static_cast<pb::Isolation>(
       reader.get_choice("isolation", kIsolationNames, pb::ISOLATION_NAMESPACE));

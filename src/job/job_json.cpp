@@ -7,6 +7,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/cpu_class.h"
 #include "common/digest.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
@@ -167,6 +168,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_schedule(static_cast<pb::Schedule>(
       job.get_choice("schedule", kScheduleNames, pb::SCHEDULE_THROUGHPUT)));
   problem.set_is_splitting_disabled(!job.get_boolean("splitting", true));
+  problem.set_cpu_class(job.get_text("cpu_class", kMaxCpuClassSizeBytes, ""));
   problem.set_slots_per_solve(
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
   read_variable_tolerances(job, problem);
@@ -311,6 +313,7 @@ json format_job(const pb::Job& job) {
   if (job.inherits_output()) document["inherits_output"] = true;
   if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;
+  if (!problem.cpu_class().empty()) document["cpu_class"] = problem.cpu_class();
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());

@@ -38,11 +38,12 @@ Finding check_value_range(const ModelInstance& model, const pb::Problem& problem
                       info.maximum_value)};
 }
 
-Result<GrowthFinding> check_error_bounds(ModelInstance& model, const pb::Problem& problem,
-                                         std::span<const Sample> samples) {
+GrowthFinding check_error_bounds(ModelInstance& model, const pb::Problem& problem,
+                                 std::span<const Sample> samples) {
   constexpr const char* kName = "error_bounds";
   double max_growth = 0;
   double max_lipschitz_bound = 0;
+  std::string rejection;
   for (const Sample& sample : samples) {
     const GrowthProbeResult probe = probe_growth(
         model, problem, sample.slice_index, sample.start_state,
@@ -54,10 +55,22 @@ Result<GrowthFinding> check_error_bounds(ModelInstance& model, const pb::Problem
     if (const auto& violation = probe.violation) {
       return GrowthFinding{{kName, Verdict::kFailed, *violation}, max_growth};
     }
-    RETURN_IF_ERROR(probe.model_status);
+    // A run perturbs only a model with bounds, and then fails as this check does.
+    if (const Result<void> validity = model.check_results(); !validity) {
+      const std::string failure =
+          fmt::format("slice {} fails if its start state is perturbed by up to tolerance={}: {}",
+                      sample.slice_index, problem.tolerance(), validity.error().message);
+      if (!problem.has_error_bounds())
+        return {{kName, Verdict::kSkipped, "the model declares none; " + failure}, max_growth};
+      return {
+          {kName, Verdict::kFailed, failure + "; narrow the value range, or reject such a state"},
+          max_growth};
+    }
+    if (!probe.model_status)
+      rejection = "; a perturbed state was rejected: " + probe.model_status.error().message;
   }
   const std::string growth =
-      fmt::format("perturbations grew at most {:.4g} times in a slice", max_growth);
+      fmt::format("perturbations grew at most {:.4g} times in a slice{}", max_growth, rejection);
   if (!problem.has_error_bounds()) {
     return GrowthFinding{{kName, Verdict::kSkipped, "the model declares none; " + growth},
                          max_growth};

@@ -17,7 +17,7 @@ struct GrowthFinding {
 };
 
 // Solves from perturbed start states, and compares the differences with L * d + r.
-Result<GrowthFinding> check_error_bounds(ModelInstance& model, const pb::Problem& problem,
-                                         std::span<const Sample> samples);
+GrowthFinding check_error_bounds(ModelInstance& model, const pb::Problem& problem,
+                                 std::span<const Sample> samples);
 
 }  // namespace parareal::model_check

@@ -1,6 +1,7 @@
 #include "model_check/model_check.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <memory>
 #include <utility>
@@ -31,8 +32,6 @@ class Checker {
         options_(options) {}
 
   Result<Report> run_checks() {
-    auto gang = std::make_unique<ProcessGang>();
-    RETURN_IF_ERROR(gang->start_members(kMaxCheckedTileCount, model_, submitted_problem_, inputs_));
     RETURN_IF_ERROR(recreate_instance());
     RETURN_IF_ERROR(complete_problem(*instance_, problem_));
     report_.model_name = model_.name;
@@ -40,12 +39,12 @@ class Checker {
     report_.value_count = instance_->get_info().value_count;
     report_.warnings = get_problem_warnings(problem_);
     RETURN_IF_ERROR(collect_samples());
+    RETURN_IF_ERROR(instance_->check_results());
+    instance_.reset();
+    RETURN_IF_ERROR(check_processes());
     RETURN_IF_ERROR(recreate_instance());
     RETURN_IF_ERROR(check_solvers());
-    if (report_.is_passed() && problem_.max_tile_count() > 0) {
-      report_.findings.push_back(check_tiles(*instance_, problem_, samples_, *gang));
-    }
-    gang.reset();
+    if (report_.is_passed() && problem_.max_tile_count() > 0) RETURN_IF_ERROR(check_gang());
     // Growth is meaningless for a solver that is not a function of its arguments.
     if (report_.is_passed()) RETURN_IF_ERROR(check_bounds());
     instance_.reset();
@@ -54,9 +53,13 @@ class Checker {
   }
 
  private:
+  Result<std::unique_ptr<ModelInstance>> create_instance() const {
+    return ModelInstance::create(model_, submitted_problem_, inputs_);
+  }
+
   Result<void> recreate_instance() {
     instance_.reset();
-    auto instance = ModelInstance::create(model_, submitted_problem_, inputs_);
+    auto instance = create_instance();
     RETURN_IF_ERROR(instance);
     instance_ = *std::move(instance);
     return {};
@@ -90,6 +93,18 @@ class Checker {
     return {};
   }
 
+  Result<void> check_processes() {
+    int created_count = 0;
+    const Result<Finding> finding = check_new_processes(
+        problem_, samples_.front(), [&]() -> Result<std::unique_ptr<ModelInstance>> {
+          RETURN_IF_ERROR(options_.on_progress("new processes", ++created_count, kNewProcessCount));
+          return create_instance();
+        });
+    RETURN_IF_ERROR(finding);
+    report_.findings.push_back(*finding);
+    return {};
+  }
+
   // The coarse solvers run first, so that any effect they have on the fine solver is detected.
   Result<void> check_solvers() {
     RETURN_IF_ERROR(options_.on_progress("checks", 0, 2));
@@ -105,13 +120,23 @@ class Checker {
     return {};
   }
 
+  Result<void> check_gang() {
+    std::array<std::unique_ptr<ModelInstance>, kMaxCheckedTileCount> members;
+    for (std::unique_ptr<ModelInstance>& member : members) {
+      auto instance = create_instance();
+      RETURN_IF_ERROR(instance);
+      member = *std::move(instance);
+    }
+    report_.findings.push_back(check_tiles(*instance_, problem_, samples_, members));
+    return {};
+  }
+
   Result<void> check_bounds() {
     RETURN_IF_ERROR(options_.on_progress("checks", 1, 2));
     report_.findings.push_back(check_value_range(*instance_, problem_, samples_));
-    const Result<GrowthFinding> growth = check_error_bounds(*instance_, problem_, samples_);
-    RETURN_IF_ERROR(growth);
-    report_.findings.push_back(growth->finding);
-    report_.max_growth = growth->max_growth;
+    const GrowthFinding growth = check_error_bounds(*instance_, problem_, samples_);
+    report_.findings.push_back(growth.finding);
+    report_.max_growth = growth.max_growth;
     return {};
   }
 

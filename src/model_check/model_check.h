@@ -22,9 +22,8 @@ struct Options {
       on_progress = [](const std::string&, int, int) { return Result<void>(); };
 };
 
-// `problem` and `inputs` are as for ModelInstance::create. The process must hold no instance of
-// `model`. A broken contract is a failed finding. A refused job or a failing fine solve is an
-// error.
+// `problem` and `inputs` are as for ModelInstance::create. A broken contract is a failed finding. A
+// refused job or a failing fine solve of the serial trajectory is an error.
 Result<Report> check_model(const PararealModel& model, const pb::Problem& problem,
                            std::span<const std::span<const double>> inputs,
                            const Options& options = {});

@@ -52,6 +52,29 @@ TEST(ModelCheckTest, DetectsAClockInGlobalState) {
   EXPECT_THAT(list_failures(check_test_problem(model)), testing::Contains("repeatability"));
 }
 
+TEST(ModelCheckTest, DetectsASolverThatDiffersInOneOfSeveralInstances) {
+  static int instance_count = 0;
+  PararealModel fine_model = get_test_model();
+  fine_model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
+    ++instance_count;
+    return get_test_model().create(config, info, instance);
+  };
+  PararealModel coarse_model = fine_model;
+  fine_model.advance_fine = [](void* instance, double* state, auto... arguments) {
+    if (instance_count == 7) state[0] += 1e-9;
+    return get_test_model().advance_fine(instance, state, arguments...);
+  };
+  coarse_model.advance_coarse = [](void* instance, int32_t index, double* state,
+                                   auto... arguments) {
+    if (instance_count == 7) state[0] += 1e-9;
+    return get_test_model().advance_coarse(instance, index, state, arguments...);
+  };
+  for (const PararealModel& model : {fine_model, coarse_model}) {
+    instance_count = 0;
+    EXPECT_THAT(list_failures(check_test_problem(model)), ElementsAre("processes"));
+  }
+}
+
 TEST(ModelCheckTest, DetectsAnIncompleteInitialState) {
   PararealModel model = get_test_model();
   model.write_initial_state = [](void*, double* state) {

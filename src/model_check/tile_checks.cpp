@@ -4,7 +4,9 @@
 
 #include <array>
 
+#include "scheme/oracles/thread_gang.h"
 #include "scheme/tiling/tile_layout.h"
+#include "scheme/tiling/tile_task_execution.h"
 
 namespace parareal::model_check {
 namespace {
@@ -60,7 +62,8 @@ Result<void> compare_outputs(const Result<ThreadGangOutput>& split, const TaskOu
 }  // namespace
 
 Finding check_tiles(ModelInstance& model, const pb::Problem& problem,
-                    std::span<const Sample> samples, ProcessGang& gang) {
+                    std::span<const Sample> samples,
+                    std::span<const std::unique_ptr<ModelInstance>> members) {
   constexpr const char* kName = "tiles";
   const PararealTiling& tiling = model.get_info().tiling;
   const std::array splits = make_splits(tiling);
@@ -76,8 +79,12 @@ Finding check_tiles(ModelInstance& model, const pb::Problem& problem,
       const std::span<const double> inputs[] = {sample.start_state};
       const TaskOutput expected = execute_task(model, problem, task, inputs);
       if (expected.arrays.empty()) return {kName, Verdict::kFailed, expected.result.failure()};
-      const Result<void> status =
-          compare_outputs(gang.execute_task(tiling, task, inputs[0], tiles, hints), expected);
+      const auto solve_tile = [&](TileGang& gang, std::span<double> tile_state) {
+        ModelInstance& member = *members[gang.get_interface().member_index];
+        return execute_tile_task(member, problem, task, gang, tile_state);
+      };
+      const Result<void> status = compare_outputs(
+          solve_tiles_on_threads(tiling, inputs[0], tiles, solve_tile, hints), expected);
       if (status) continue;
       const bool is_fine = task.kind() == pb::TASK_KIND_FINE;
       return {kName, Verdict::kFailed,

@@ -3,7 +3,6 @@
 
 #include <span>
 
-#include "model_check/process_gang.h"
 #include "model_check/report.h"
 #include "model_check/sample.h"
 
@@ -13,6 +12,7 @@ inline constexpr int kMaxCheckedTileCount = 6;
 
 // `problem` is complete and can be split, and `gang` has kMaxCheckedTileCount members.
 Finding check_tiles(ModelInstance& model, const pb::Problem& problem,
-                    std::span<const Sample> samples, ProcessGang& gang);
+                    std::span<const Sample> samples,
+                    std::span<const std::unique_ptr<ModelInstance>> members);
 
 }  // namespace parareal::model_check

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <numeric>
@@ -31,7 +30,7 @@ int32_t advance_tile(void*, const PararealGang* gang, int32_t, double* state, in
     padded.front() = state[count - 1];
     padded.back() = state[0];
     if (gang != nullptr) {
-      if (fault == "crash" && gang->member_index == 1) _exit(1);
+      if (fault == "failure" && gang->member_index == 1) return 7;
       if (fault == "deadlock") {
         gang->receive_message(gang->host, (gang->member_index + 1) % gang->member_count, state, 8);
       }
@@ -85,7 +84,7 @@ TEST(TileChecksTest, CorrectModelPasses) {
 TEST(TileChecksTest, FaultFailsWithCause) {
   for (const auto& [fault_name, cause] : {std::pair("float_halo", "differs from the unsplit one"),
                                           {"no_work", "report_work add up to 0"},
-                                          {"crash", "crashed"},
+                                          {"failure", "advance_tile"},
                                           {"deadlock", "deadlock"}}) {
     const Finding finding = check_tiles_with_fault(fault_name);
     EXPECT_EQ(finding.verdict, Verdict::kFailed) << fault_name;

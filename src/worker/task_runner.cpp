@@ -113,7 +113,8 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto problem_inputs = find_problem_inputs(store_, problem);
   RETURN_IF_ERROR(problem_inputs);
   task->inputs.insert(task->inputs.end(), problem_inputs->begin(), problem_inputs->end());
-  const auto worker = pool_.acquire_worker(*task->job);
+  const auto worker =
+      pool_.acquire_worker(*task->job, /*first_request=*/nullptr, description.needs_new_process());
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
   choose_output_path(*task, description);

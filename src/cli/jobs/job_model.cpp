@@ -7,6 +7,7 @@
 #include "bundle/packing/bundle_builder.h"
 #include "cli/jobs/job_bundle.h"
 #include "cli/support/local_isolation.h"
+#include "common/cpu_class.h"
 #include "scheme/selection/model_id.h"
 #include "worker/loader/built_in_model.h"
 #include "worker/loader/model_loader.h"
@@ -87,6 +88,27 @@ Result<const PararealModel*> load_job_model(const LoadedJob& job) {
   }
   RETURN_IF_ERROR(unpack_bundle(*cache_directory, model.bundle(), read_blob));
   return load_bundled_model(model, *cache_directory, get_local_isolation());
+}
+
+Result<void> assign_local_cpu_class(LoadedJob& job) {
+  pb::Problem& problem = *job.job.mutable_problem();
+  if (!problem.model().has_bundle()) return {};
+  const Result<std::shared_ptr<const PackedBundle>> packed = find_local_bundle(job);
+  RETURN_IF_ERROR(packed);
+  const Result<Bundle> bundle =
+      *packed ? (*packed)->get_bundle()
+              : read_bundle(
+                    problem.model().bundle().blobs().root().digest(),
+                    [&](const Digest& digest) { return job.part_source->download_bytes(digest); });
+  RETURN_IF_ERROR(bundle);
+  if (bundle->settings.is_cpu_independent) return {};
+  const std::string cpu_class = detect_cpu_class();
+  if (problem.cpu_class().empty()) problem.set_cpu_class(cpu_class);
+  if (problem.cpu_class() == cpu_class) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the job has cpu_class={}, but this host has {}; remove the key to solve it here",
+      problem.cpu_class(), cpu_class);
 }
 
 }  // namespace parareal::cli

@@ -13,4 +13,8 @@ void add_model_option(Command& command);
 // --model, or else this host's model of its name. Thread-safe.
 Result<const PararealModel*> load_job_model(const LoadedJob& job);
 
+// Prepares a job that this host will solve: gives it this host's CPU class if its model needs one,
+// and refuses it if it names another.
+Result<void> assign_local_cpu_class(LoadedJob& job);
+
 }  // namespace parareal::cli

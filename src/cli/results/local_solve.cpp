@@ -174,6 +174,8 @@ Result<nlohmann::json> solve_job_locally(
     const std::function<Result<nlohmann::json>(LoadedJob&, ResultOutput&)>& write_result) {
   if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
     return job.attribute_error(checked.error());
+  if (const Result<void> assigned = assign_local_cpu_class(job); !assigned)
+    return job.attribute_error(assigned.error());
   RETURN_IF_ERROR(job.load_all_inputs());
   const Result<ModelDescription> model = describe_model(job);
   RETURN_IF_ERROR(model);

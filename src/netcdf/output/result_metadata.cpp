@@ -75,6 +75,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"predecessor_run_id", description.predecessor_run_id},
        {"model_name", problem.model().name()},
        {"model_version", problem.model().version()},
+       {"cpu_class", problem.cpu_class()},
        {"model_bundle_sha256", format_hex(problem.model().bundle().digest())},
        {"model_isolation",
         problem.model().has_bundle()

@@ -307,6 +307,7 @@ pb::ClientResponse ClientService::describe_cluster() {
     status.set_solve_slot_count(member.process().solve_slot_count());
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();
+    status.set_cpu_class(member.process().cpu_class());
     *status.mutable_bundle_runtimes() = member.process().bundle_runtimes();
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;

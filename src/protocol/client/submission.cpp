@@ -86,10 +86,21 @@ Result<void> check_memory(const Membership& membership, const pb::Problem& probl
       problem.state_size_bytes(), get_required_memory_bytes(problem), largest_bytes);
 }
 
+Result<void> check_cpu_class(const Membership& membership, const pb::Problem& problem) {
+  std::set<std::string> cpu_classes;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (has_cpu_class(*member, problem)) return {};
+    cpu_classes.insert(member->process().cpu_class());
+  }
+  return make_error(ErrorCode::kInvalidArgument, "no node has cpu_class={}; expected one of {}",
+                    problem.cpu_class(), fmt::join(cpu_classes, ", "));
+}
+
 // Returns version 1 of the run's register.
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
+  RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
   RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
   for (const JobBlob& input : list_job_blobs(job)) {
     if (!blobs.contains(input.blob.digest())) {
@@ -100,6 +111,9 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   pb::Register value;
   pb::RunDefinition& definition = *value.mutable_definition();
   *definition.mutable_job() = job;
+  // This node has computed that state, which may have other bits on the run's nodes.
+  if (job.has_model_description() && !has_cpu_class(context.membership.get_self(), job.problem()))
+    definition.mutable_job()->mutable_model_description()->clear_initial_state();
   definition.set_submitted_at_ms(context.runtime.get_environment().get_wall_time_ms());
   for (std::string& name : choose_placement(context.membership, run_id, job.problem())) {
     definition.add_placement(std::move(name));

@@ -20,6 +20,7 @@ struct NodeConfig {
   // A node that knows no member contacts these.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
+  std::string cpu_class{};
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
   // The get_model_id of each built-in model, and the name of each registered one.
   std::vector<std::string> models;

@@ -111,6 +111,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   own_process_.set_solve_slot_count(config.solve_slot_count);
   own_process_.set_memory_bytes(config.memory_bytes);
   own_process_.mutable_models()->Add(config.models.begin(), config.models.end());
+  own_process_.set_cpu_class(config.cpu_class);
   own_process_.mutable_bundle_runtimes()->Add(config.bundle_runtimes.begin(),
                                               config.bundle_runtimes.end());
 

@@ -19,7 +19,6 @@ bool runs_fine_solver(const pb::Member& member, const pb::Problem& problem) {
   if (!problem.model().has_bundle()) return false;
   pb::Problem upgraded_problem;
   *upgraded_problem.mutable_model()->mutable_bundle() = problem.model().bundle();
-  upgraded_problem.set_cpu_class(problem.cpu_class());
   upgraded_problem.mutable_scheme()->set_version(kSchemeVersion);
   return has_model(member, get_model_id(upgraded_problem));
 }

@@ -96,9 +96,13 @@ int64_t get_required_memory_bytes(const pb::Problem& problem) {
   return 4 * problem.state_size_bytes();
 }
 
+bool has_cpu_class(const pb::Member& member, const pb::Problem& problem) {
+  return problem.cpu_class().empty() || member.process().cpu_class() == problem.cpu_class();
+}
+
 bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
   const int64_t memory_bytes = member.process().memory_bytes();
-  return has_model(member, get_model_id(problem)) &&
+  return has_model(member, get_model_id(problem)) && has_cpu_class(member, problem) &&
          member.process().solve_slot_count() >= problem.slots_per_solve() &&
          (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
 }

@@ -21,6 +21,8 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 
 // A lower bound for any model: a correction holds three states and its output.
 int64_t get_required_memory_bytes(const pb::Problem& problem);
+// True for every node if the problem names no class.
+bool has_cpu_class(const pb::Member& member, const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model, and enough slots and memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // Whether the node is equipped, and Membership::can_compute. Its bad links are ignored if no node

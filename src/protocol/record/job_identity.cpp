@@ -151,6 +151,11 @@ bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job&
 }
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  // The default class changes with the cluster's nodes.
+  if (!submission.has_default_cpu_class() &&
+      submission.job().problem().cpu_class() != stored_job.problem().cpu_class()) {
+    return false;
+  }
   if (!has_same_bundle(submission, stored_job)) return false;
   if (!repeats_queued_job_file(submission.job(), stored_job) &&
       (!has_same_predecessor(submission.job(), stored_job) ||

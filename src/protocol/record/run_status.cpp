@@ -61,6 +61,14 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
                             slice_index);
   };
   if (find_owner(saved_count).empty()) {
+    const auto is_available = [&](const pb::Member* member) {
+      return membership.is_eligible(member->name()) && has_cpu_class(*member, problem);
+    };
+    if (!problem.cpu_class().empty() &&
+        std::ranges::none_of(membership.get_roster(), is_available)) {
+      return fmt::format("the run waits for a live, active node with cpu_class={}",
+                         problem.cpu_class());
+    }
     return fmt::format(
         "no live, active node has the model {}, {} bytes of memory and free disk space",
         get_model_id(problem), get_required_memory_bytes(problem));
@@ -99,6 +107,7 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_step_count(job.problem().step_count());
   status.set_tolerance(job.problem().tolerance());
   status.set_problem_digest(compute_problem_digest(job.problem()));
+  status.set_cpu_class(job.problem().cpu_class());
   if (job.problem().model().has_bundle()) {
     *status.mutable_model_bundle() = job.problem().model().bundle();
     status.mutable_model_bundle()->clear_blobs();

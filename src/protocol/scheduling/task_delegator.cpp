@@ -106,10 +106,18 @@ pb::Offer TaskDelegator::make_offer(const ScheduledTask& task) const {
 
 void TaskDelegator::push_chain_solves() {
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (task.is_chain_solve() && task.state == State::kQueued && task.can_move()) {
-      push_chain_solve(task_id, task);
-    }
+    if (task.state != State::kQueued || !task.can_move()) continue;
+    if (task.is_chain_solve()) push_chain_solve(task_id, task);
+    if (task.task.needs_new_process() && task.push_count == 0) push_repetition(task_id, task);
   }
+}
+
+void TaskDelegator::push_repetition(TaskId task_id, const ScheduledTask& task) {
+  std::vector<std::string> names = neighbours_.get_live_names();
+  std::erase_if(names, [&](const std::string& name) {
+    return !can_delegate(context_.membership, name, task) || context_.late_nodes.contains(name);
+  });
+  push_task(task_id, names, /*default_solve_time_ratio=*/1);
 }
 
 void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) {
@@ -127,11 +135,17 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
            ledger_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
   });
-  if (names.empty()) return;
+  push_task(task_id, names, own_ratio);
+}
+
+void TaskDelegator::push_task(TaskId task_id, const std::vector<std::string>& candidate_names,
+                              double default_solve_time_ratio) {
+  if (candidate_names.empty()) return;
   // The fastest neighbour would be the choice of many nodes at once.
-  const std::string& name = names[context_.runtime.pick_index(names.size())];
+  const std::string& name = candidate_names[context_.runtime.pick_index(candidate_names.size())];
   pb::Envelope message =
-      grant_solve(task_id, offer, name, find_solve_time_ratio(name).value_or(own_ratio));
+      grant_solve(task_id, make_offer(*scheduler_.find_task(task_id)), name,
+                  find_solve_time_ratio(name).value_or(default_solve_time_ratio));
   const auto handler = std::bind_front(&TaskDelegator::handle_push_reply, this,
                                        message.solve_grant().grant_id(), /*is_hedge=*/false);
   context_.messenger.call(name, std::move(message), handler, kTickPeriod);
@@ -160,6 +174,8 @@ void TaskDelegator::push_hedges() {
     if (!needs_hedge(runtime, task, copies,
                      copies.active_time - runtime.get_duration(kRetryPeriod)))
       continue;
+    // A late repetition starts here too, since there may be no third node.
+    if (task.task.needs_new_process()) scheduler_.set_delegated(task_id, false);
     const std::vector<std::string> names =
         list_hedge_nodes(context_.membership, ledger_, task, copies);
     if (names.empty()) continue;
@@ -281,7 +297,7 @@ pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
   const Instant now = context_.runtime.get_time();
   grant.set_queued_time_ms((now - task.submitted_at) / std::chrono::milliseconds(1));
   grants_[grant.grant_id()] = {task_id, thief_name, thief_solve_time_ratio, now, now};
-  if (!is_arithmetic(task.task)) scheduler_.set_delegated(task_id, true);
+  if (!is_arithmetic(task.task) || !grant.is_hedge()) scheduler_.set_delegated(task_id, true);
   return message;
 }
 

@@ -29,7 +29,8 @@ class TaskDelegator {
   const pb::Offer& get_announced_offer() const { return announced_offer_; }
   // Tells the peers if another solve, or none, is on offer now.
   void update_offer();
-  // Grants each queued chain solve to a peer that should finish it sooner, if there is one.
+  // Grants each queued chain solve to a peer that should finish it sooner, if there is one, and
+  // offers each task that needs a new process to one neighbour.
   void push_chain_solves();
   // Takes back the solves of silent thieves, and pushes the hedges that no idle node has taken.
   void handle_tick();
@@ -51,6 +52,9 @@ class TaskDelegator {
   // The neighbours that have a slot outside gangs, and other such nodes if those are few.
   std::vector<std::string> choose_peers() const;
   void push_chain_solve(TaskId task_id, const ScheduledTask& task);
+  void push_repetition(TaskId task_id, const ScheduledTask& task);
+  void push_task(TaskId task_id, const std::vector<std::string>& candidate_names,
+                 double default_solve_time_ratio);
   pb::Offer make_offer(const ScheduledTask& task) const;
   Candidate find_surplus_solve() const;
   Candidate find_late_solve() const;

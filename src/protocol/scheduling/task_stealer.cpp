@@ -250,7 +250,7 @@ void TaskStealer::accept_grant(const pb::Envelope& message) {
   ++(grant.is_hedge() ? context_.statistics.hedged_task_total
                       : context_.statistics.stolen_task_total);
   // The model is set up while the input is in transit.
-  if (solve.run->fetch_job(lender_name, update_call_)) {
+  if (solve.run->fetch_job(lender_name, update_call_) && !grant.task().needs_new_process()) {
     context_.runtime.get_environment().prepare_model(solve.run->get_job());
   }
 }

@@ -79,7 +79,7 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   const bool needs_runtime = problem.model().has_bundle() || awaits_model(membership, problem);
   std::erase_if(names, [&](const std::string& name) {
     const pb::Member& member = *membership.find(name);
-    return full_names_.contains(name) ||
+    return full_names_.contains(name) || !has_cpu_class(member, problem) ||
            member.process().solve_slot_count() < problem.slots_per_solve() ||
            (needs_runtime && !runs_fine_solver(member, problem));
   });

@@ -4,6 +4,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/slices/checkpoint.h"
+#include "protocol/slices/repeated_sample.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -334,6 +335,9 @@ void Slice::save() {
     accepted_slice_ = make_saved_slice(run_->get_problem(), computation_->get_output(),
                                        run_->get_placed_node_count());
   }
+
+  const bool is_repeatable =
+      is_saved() || confirm_repeated_sample(run_->get_problem(), log_, *computation_);
   bool has_blobs = true;
   for (const BlobRole role : list_blob_roles(*accepted_slice_)) {
     has_blobs &= computation_->require_blob(get_blob(*accepted_slice_, role).digest());
@@ -353,6 +357,7 @@ void Slice::save() {
            .start_state_names = {own_name, run_->get_owner_name(slice_index_ - 1)}})) {
     return;
   }
+  if (!is_repeatable) return;
   pb::RecordReport report;
   *report.mutable_saved_slice() = replicator_->get_slice();
   send_report(report);
@@ -361,6 +366,8 @@ void Slice::save() {
 std::optional<pb::Failure> Slice::find_failure() const {
   if (run_->is_duplicate()) return make_duplicate_run_failure();
   if (log_.has_conflict()) return make_nondeterminism_failure(slice_index_);
+  if (auto failure = find_sample_failure(run_->get_problem(), log_, computation_->get_output()))
+    return failure;
   return supervisor_.get_failure() ? supervisor_.get_failure() : computation_->get_output().failure;
 }
 

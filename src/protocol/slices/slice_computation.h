@@ -38,6 +38,8 @@ class SliceComputation : private TaskSource {
   bool knows_blob(const Digest& digest) const { return producers_.contains(digest); }
   // Returns whether the blob is here.
   bool require_blob(const Digest& digest);
+  // Executes a task whose inputs the machine has named. Its result enters the log.
+  void require_task(const pb::Task& task);
   // Requires the blobs that the slice will need later.
   void prefetch_blobs();
   void end_pass();
@@ -66,7 +68,6 @@ class SliceComputation : private TaskSource {
   const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override;
   const pb::TaskResult* request_segment_task(const pb::Task& task, int begin_index,
                                              int end_index) override;
-  void require_task(const pb::Task& task);
   void handle_outcome(const pb::Task& task, const TaskOutcome& outcome);
 
   SliceServices services_;

@@ -69,6 +69,8 @@ class TaskExecution {
         return lift_reduced_state();
       case pb::TASK_KIND_PROBE:
         return run_probe();
+      case pb::TASK_KIND_SAMPLE:
+        return solve_sample();
       default:
         return make_error(ErrorCode::kInvalidArgument, "unknown task kind={}",
                           static_cast<int>(task_.kind()));
@@ -177,6 +179,18 @@ class TaskExecution {
             : probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
     add_work(result.work);
     output_.result.set_contradiction(result.violation.value_or(""));
+    return {};
+  }
+
+  Result<void> solve_sample() {
+    RETURN_IF_ERROR(check_full_inputs(1));
+    const StepRange steps = get_step_range(problem_, task_.slice_index());
+    const int64_t step_count =
+        steps.step_count - std::clamp<int64_t>(task_.omitted_step_count(), 0, steps.step_count - 1);
+    State state = copy_state(inputs_[0]);
+    add_work(static_cast<double>(step_count));
+    RETURN_IF_ERROR(advance_fine_(state, steps.first_step_index, step_count));
+    output_.result.set_sample_digest(describe_blob(state).digest());
     return {};
   }
 

@@ -11,7 +11,9 @@
 #include "scheme/machines/slice_machine.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/sample.h"
 #include "scheme/problem/segments.h"
+#include "scheme/problem/task.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -64,6 +66,7 @@ class TaskSolver {
   Result<TaskOutput> solve_task(const pb::Task& task,
                                 std::span<const std::span<const double>> inputs) {
     constexpr int kMaxAttemptCount = 3;
+    if (task.needs_new_process()) instance_.reset();
     for (int attempt_count = 1;; ++attempt_count) {
       if (instance_ == nullptr) {
         auto instance = ModelInstance::create(model_, problem_, model_inputs_);
@@ -84,6 +87,25 @@ class TaskSolver {
   const std::span<const std::span<const double>> model_inputs_;
   std::unique_ptr<ModelInstance> instance_;
 };
+
+// Repeats the sample of the first slice, as a cluster does.
+Result<std::optional<pb::Failure>> find_sample_failure(const pb::Problem& problem,
+                                                       TaskSolver solver) {
+  std::optional<pb::Failure> failure;
+  const std::vector<pb::Task> tasks = make_sample_tasks(problem, pb::Certificate());
+  if (tasks.empty()) return failure;
+  const auto initial = solver.solve_task(make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}), {});
+  RETURN_IF_ERROR(initial);
+  const std::vector<std::span<const double>> inputs(initial->arrays.begin(), initial->arrays.end());
+  std::unordered_set<std::string> digests;
+  for (const pb::Task& task : tasks) {
+    const Result<TaskOutput> output = solver.solve_task(task, inputs);
+    RETURN_IF_ERROR(output);
+    digests.insert(output->result.sample_digest());
+  }
+  if (digests.size() > 1) failure = make_sample_failure(problem, tasks.front());
+  return failure;
+}
 
 class Executor final : private TaskSource {
  public:
@@ -235,6 +257,13 @@ Result<InProcessRun> run_in_process(const PararealModel& model, const pb::Proble
                                     std::span<const std::span<const double>> inputs,
                                     const InProcessOptions& options) {
   RETURN_IF_ERROR(validate_problem(problem));
+  const auto failure = find_sample_failure(problem, TaskSolver(model, problem, inputs));
+  RETURN_IF_ERROR(failure);
+  if (*failure) {
+    InProcessRun run;
+    run.failure = *failure;
+    return run;
+  }
   Executor executor(problem, options);
   {
     std::vector<std::jthread> threads;

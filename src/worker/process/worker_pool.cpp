@@ -41,16 +41,21 @@ void WorkerPool::prepare_worker(const pb::Job& job) {
 }
 
 Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
-    const pb::Job& job, const pb::WorkerRequest* first_request) {
+    const pb::Job& job, const pb::WorkerRequest* first_request, bool needs_new_worker) {
   const pb::Problem& problem = job.problem();
+  // A peer may know only this node's roster entry from before it restarted on another CPU.
+  if (!problem.cpu_class().empty() && problem.cpu_class() != options_.cpu_class) {
+    return make_error(ErrorCode::kUnavailable, "this node has cpu_class={}; expected {}",
+                      options_.cpu_class, problem.cpu_class());
+  }
   const auto send_first_request = [first_request](WorkerProcess& worker) {
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
   const bool is_member = first_request != nullptr && first_request->has_start_member();
   const Digest digest = compute_reuse_key(problem);
   for (Entry& entry : entries_) {
-    if (entry.idle_since_time && entry.reuse_key == digest && entry.is_member == is_member &&
-        entry.worker->is_running()) {
+    if (!needs_new_worker && entry.idle_since_time && entry.reuse_key == digest &&
+        entry.is_member == is_member && entry.worker->is_running()) {
       entry.idle_since_time.reset();
       send_first_request(*entry.worker);
       return entry.worker;

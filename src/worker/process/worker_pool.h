@@ -21,6 +21,7 @@ struct WorkerPoolOptions {
   size_t max_idle_count = 12;
   int64_t max_resident_size_bytes = int64_t{512} << 20;
   std::chrono::milliseconds idle_timeout{std::chrono::minutes(2)};
+  std::string cpu_class{};
 };
 
 struct WorkerPoolStatistics {
@@ -47,7 +48,8 @@ class WorkerPool {
   // `job`. It gets `first_request`, if there is one, before a new model is created; the response is
   // ignored.
   Result<std::shared_ptr<WorkerProcess>> acquire_worker(
-      const pb::Job& job, const pb::WorkerRequest* first_request = nullptr);
+      const pb::Job& job, const pb::WorkerRequest* first_request = nullptr,
+      bool needs_new_worker = false);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
   // After a failure whose cause may affect them too, such as the kill of their child processes.

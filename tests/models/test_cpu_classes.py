@@ -1,0 +1,108 @@
+"""A run of a bundled model is solved on one CPU class, unless its bundle declares otherwise."""
+
+import pytest
+from support.harness import Client, wait_until, write_job
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+
+NODE_CLASSES = ["old", "new", "new", "new", "other"]
+SOLVE_MESSAGE = "the slab is solved here"
+
+
+@pytest.fixture
+def cluster(start_cluster, model_directory, model_environment):
+    # Any node may time the first slice for a forecast, which discards the result.
+    compile_slab_plugin(
+        model_directory, f'++*state; if (first_step_index > 0) fputs("{SOLVE_MESSAGE}\\n", stderr);'
+    )
+    cluster = start_cluster(len(NODE_CLASSES), environment=model_environment)
+    cluster.stop_nodes()
+    for index, cpu_class in enumerate(NODE_CLASSES):
+        cluster.configure_node(index, cpu_class=cpu_class)
+    cluster.start_nodes()
+    cluster.wait_until_connected()
+    return cluster
+
+
+@pytest.fixture
+def job_keys():
+    return SLAB_JOB | {"steps": 20, "slices": 20}
+
+
+def count_solves(cluster):
+    """Returns the number of solves that the nodes of each class have logged."""
+    counts = dict.fromkeys(NODE_CLASSES, 0)
+    for index, cpu_class in enumerate(NODE_CLASSES):
+        counts[cpu_class] += cluster.read_log(index).count(SOLVE_MESSAGE)
+    return counts
+
+
+def test_run_stays_on_the_most_common_class(cluster, make_job, tmp_path):
+    nodes = cluster.read_json("cluster", "status")["nodes"]
+    assert [node["cpu_class"] for node in nodes] == NODE_CLASSES
+    run_id = cluster.make_client(0).complete_run(make_job())
+    status = cluster.get_status(run_id)
+    assert status["cpu_class"] == "new"
+    assert [name for name, count in count_solves(cluster).items() if count > 0] == ["new"]
+    cluster.run("verify", run_id)
+    cluster.run("fetch", run_id, "--output", tmp_path / "result.nc")
+
+    def get_problem_digest(cpu_class):
+        run_id = cluster.complete_run(make_job(cpu_class=cpu_class))
+        return cluster.get_status(run_id)["problem_sha256"]
+
+    assert get_problem_digest("new") == status["problem_sha256"] != get_problem_digest("old")
+
+
+def test_independent_model_runs_on_any_class(cluster, make_job, model_directory):
+    (model_directory / "slab.bundle.toml").write_text("cpu_independent = true\n")
+    run_id = cluster.complete_run(make_job(cost={"step_cost_us": 200000, "mode": "sleep"}))
+    assert "cpu_class" not in cluster.get_status(run_id)
+    assert sum(count > 0 for count in count_solves(cluster).values()) > 1
+
+
+def test_run_waits_for_its_class(cluster, make_job):
+    job = make_job(cpu_class="other", cost={"step_cost_us": 200000, "mode": "sleep"})
+    run_id = cluster.submit(job)
+    cluster.kill_node(4)
+    earlier_counts = count_solves(cluster)
+    cluster.configure_node(4, cpu_class="new")
+    cluster.start_nodes()
+    wait_until(lambda: "cpu_class=other" in cluster.get_status(run_id).get("stall_cause", ""))
+    assert "cpu_class=other" in cluster.run("status", run_id).stdout
+
+    cluster.kill_node(0)
+    cluster.configure_node(0, cpu_class="other")
+    cluster.start_nodes()
+    cluster.run("wait", run_id)
+    # Only node 0, whose class was "old", has solved since.
+    assert count_solves(cluster) | {"old": 0} == earlier_counts
+
+
+def test_request_id_keeps_its_class(cluster, make_job):
+    def submit_job(exit_code=0, **keys):
+        job = make_job(name="slab", **keys)
+        return cluster.read_json_lines("submit", job, "--request-id", "a", exit_code=exit_code)
+
+    (first,) = submit_job(cpu_class="old")
+    (second,) = submit_job()
+    assert (second["run_id"], second["cpu_class"]) == (first["run_id"], "old")
+    assert submit_job(cpu_class="new", exit_code=2) == []
+
+
+def test_unknown_class_is_refused(cluster, make_job, model_environment, tmp_path):
+    job = make_job(cpu_class="missing")
+    assert "expected one of new, old, other" in cluster.run("submit", job, exit_code=2).stderr
+    client = Client(environment=model_environment)
+    assert "cpu_class" in client.run("serial", job, "--raw", tmp_path / "raw", exit_code=2).stderr
+
+
+def test_only_node_of_a_class_repeats_the_sample_itself(cluster, model_directory, tmp_path):
+    compile_slab_plugin(
+        model_directory,
+        "*state += offset;",
+        create_body="getentropy(&offset, sizeof(offset));",
+        header="static unsigned offset;",
+    )
+    run_id = cluster.submit(write_job(tmp_path / "job.toml", **SLAB_JOB, cpu_class="old"))
+    status = cluster.wait_for_state(run_id, "complete", "failed")
+    assert "gave other bits in a new process" in status["error"]["message"]
