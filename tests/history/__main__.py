@@ -3,6 +3,7 @@
 import argparse
 import collections
 import contextlib
+import functools
 import json
 import signal
 import sys
@@ -13,6 +14,7 @@ from .checker import compute_references, find_violations, summarize_history
 from .client_config import read_client_config
 from .inventory import merge_disk_scans, scan_disk
 from .local_cluster import ClusterOptions
+from .local_operator import Operator
 from .local_run import record_local_history
 from .operations import HistoryWriter, Operation, read_history
 from .recorder import RecorderOptions, record_history
@@ -36,6 +38,10 @@ def parse_arguments() -> argparse.Namespace:
     recording.add_argument(
         "--largest-grid", type=int, nargs=3, default=DEFAULT_LARGEST_GRID, metavar=("X", "Y", "Z")
     )
+    recording.add_argument("--retention", action="store_true", help="let some runs expire")
+    recording.add_argument(
+        "--edited-model", action="store_true", help="submit versions of a Python model too"
+    )
     recording.add_argument("--seed", type=int, default=1)
 
     parser = argparse.ArgumentParser(prog="python3 -m tests.history", description=__doc__)
@@ -53,6 +59,10 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument(
         "--corruptions", type=int, help="inject only this many corruptions of data directories"
     )
+    local.add_argument(
+        "--procedures", action="store_true", help="step clocks, drain, remove and recover instead"
+    )
+    local.add_argument("--survivors", type=int, help="nodes to recover from; by default half")
     check = commands.add_parser("check", parents=[checking], help="check a recorded history")
     check.add_argument(
         "--inventory",
@@ -71,7 +81,12 @@ def make_recorder_options(arguments: argparse.Namespace) -> RecorderOptions:
     return RecorderOptions(
         arguments.executable.resolve(),
         Workload(
-            arguments.slices, arguments.solve_s, arguments.cost_mode, tuple(arguments.largest_grid)
+            arguments.slices,
+            arguments.solve_s,
+            arguments.cost_mode,
+            tuple(arguments.largest_grid),
+            arguments.retention,
+            arguments.edited_model,
         ),
         arguments.analysts,
         arguments.readers,
@@ -88,8 +103,18 @@ def record_configured_cluster(arguments: argparse.Namespace) -> None:
             read_client_config(arguments.config),
             make_recorder_options(arguments),
             history,
-            lambda: terminated.wait(arguments.duration_s),
+            lambda _: terminated.wait(arguments.duration_s),
         )
+
+
+def run_local_load_phase(arguments: argparse.Namespace, operator: Operator) -> None:
+    if arguments.procedures:
+        survivor_count = arguments.survivors or (arguments.nodes - 1) // 2
+        operator.run_procedures(arguments.duration_s, survivor_count)
+    elif arguments.corruptions:
+        operator.create_fault_injector().inject_corruptions(arguments.corruptions)
+    else:
+        operator.create_fault_injector().inject_faults(arguments.duration_s)
 
 
 def check_history(executable: Path, operations: list[Operation]) -> int:
@@ -118,11 +143,7 @@ def main() -> int:
             make_recorder_options(arguments),
             arguments.history,
             ClusterOptions(arguments.nodes, arguments.solve_slots, arguments.heartbeat_interval_ms),
-            lambda injector: (
-                injector.inject_corruptions(arguments.corruptions)
-                if arguments.corruptions
-                else injector.inject_faults(arguments.duration_s)
-            ),
+            functools.partial(run_local_load_phase, arguments),
         )
     else:
         inventories = [

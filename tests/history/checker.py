@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import cluster_checks, order_checks, result_checks
+from . import cluster_checks, operator_checks, order_checks, result_checks
 from .operations import JsonObject, Operation
 from .oracle import Reference, compute_reference
 from .timeline import ABSENT, OUTCOMES, RunTimeline, build_timelines
@@ -37,6 +37,10 @@ _CLUSTER_CHECKS = {
     cluster_checks.check_every_node_serves: "guarantee 7",
     cluster_checks.check_request_ids: "idempotent submission",
     cluster_checks.check_deleted_blobs: "permanent deletion",
+    operator_checks.check_departures: "safe drains and removals",
+    operator_checks.check_minority_changes: "safe drains and removals",
+    operator_checks.check_mode_order: "delayed requests",
+    operator_checks.check_recoveries: "recovery",
 }
 
 

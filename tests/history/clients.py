@@ -32,6 +32,7 @@ class Session:
     load_ended: threading.Event = dataclasses.field(default_factory=threading.Event)
     clients_stopped: threading.Event = dataclasses.field(default_factory=threading.Event)
     run_ids: list[str] = dataclasses.field(default_factory=list)
+    submissions: list[JsonObject] = dataclasses.field(default_factory=list)
 
 
 class Analyst:
@@ -56,13 +57,15 @@ class Analyst:
         jobs = [job, make_conflicting_job(job) if is_conflicting else job]
         requests = [{"request_id": job["name"], "job": candidate} for candidate in jobs]
         # This attempt is abandoned while the node is likely to be processing it.
-        self._session.http.send_request(
-            "submit", requests[-1], timeout_s=self._generator.uniform(0.002, 0.1)
-        )
+        if "model_files" not in job:
+            self._session.http.send_request(
+                "submit", requests[-1], timeout_s=self._generator.uniform(0.002, 0.1)
+            )
         operations = self._send_concurrently([("submit", request) for request in requests])
         winner = next((operation for operation in operations if operation.is_ok), None)
         if winner:
             self._session.run_ids.append(winner.response["run_id"])
+            self._session.submissions.append(winner.request)
         return winner
 
     def _follow_run(self, submission: Operation, interruption: str | None) -> None:
@@ -128,7 +131,8 @@ class Analyst:
             time.sleep(_RETRY_INTERVAL_S)
 
     def _send_request(self, kind: str, request: JsonObject) -> Operation:
-        if kind != "slices" and self._generator.random() < _COMMAND_PROBABILITY:
+        is_command = kind != "slices" and self._generator.random() < _COMMAND_PROBABILITY
+        if is_command or "model_files" in request.get("job", {}):
             return self._session.command.send_request(kind, request)
         return self._session.http.send_request(kind, request)
 

@@ -5,12 +5,17 @@ import json
 import math
 from collections.abc import Iterator
 
-from .operations import Operation, Result
+from .operations import JsonObject, Operation, Result
 from .timeline import ABSENT, OUTCOMES, RunTimeline, is_successful
 
 Timelines = dict[str, RunTimeline]
 
-_REQUIRED_COPY_COUNT = 2
+REQUIRED_COPY_COUNT = 2
+
+
+def count_copies(fields: JsonObject) -> collections.Counter[str]:
+    """Returns the number of disks in fields["digests_by_disk"] that have each digest."""
+    return collections.Counter(digest for disk in fields["digests_by_disk"] for digest in disk)
 
 
 def check_request_ids(operations: list[Operation], runs: Timelines) -> Iterator[str]:
@@ -31,7 +36,7 @@ def check_request_ids(operations: list[Operation], runs: Timelines) -> Iterator[
         run = runs[winners.pop()[0]]
         if not run.job["name"].startswith(request_id):
             yield f"request_id={request_id} returned the run of job {run.job['name']}"
-        deletion_s = run.get_first_request_time("delete")
+        deletion_s = run.get_earliest_deletion_time()
         for attempt in attempts:
             is_refused = attempt.result not in (Result.OK, Result.INDETERMINATE)
             if is_refused and attempt.request["job"] == run.job and attempt.end_s < deletion_s:
@@ -62,18 +67,15 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
     wiping_actions = ("wipe_disk", "corrupt_disk")
     wipes = [each for each in operations if each.request.get("action") in wiping_actions]
     for run in runs.values():
-        submission_s = min(
-            each.start_s for each in operations if each.request.get("job") == run.job
-        )
         for operation, certificate in run.iterate_certificates():
             holders = set(certificate["holders"])
             if operation.start_s < audit_start_s:
                 holders |= {
                     wipe.request["node"]
                     for wipe in wipes
-                    if submission_s < wipe.start_s < operation.end_s
+                    if run.submitted_s < wipe.start_s < operation.end_s
                 }
-            if len({domains.get(holder) for holder in holders} - {None}) < _REQUIRED_COPY_COUNT:
+            if len({domains.get(holder) for holder in holders} - {None}) < REQUIRED_COPY_COUNT:
                 yield (
                     f"run_id={run.run_id}: slice_index={certificate['slice_index']} has"
                     f" holders={certificate['holders']} in {operation.describe()}"
@@ -83,18 +85,13 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
 def check_disk_copies(operations: list[Operation], runs: Timelines) -> Iterator[str]:
     """Every slice reported before an inventory of the disks is intact on two of them."""
     for inventory in (operation for operation in operations if operation.kind == "inventory"):
-        disks = inventory.request["digests_by_disk"]
-        copy_counts = collections.Counter(digest for digests in disks for digest in digests)
+        copy_counts = count_copies(inventory.request)
         for run in runs.values():
-            if run.get_first_request_time("delete") < inventory.end_s:
+            if run.get_earliest_deletion_time() < inventory.end_s:
                 continue
-            digests = {
-                certificate["slice_index"]: certificate["sha256"]
-                for operation, certificate in run.iterate_certificates()
-                if certificate.get("received_s", operation.end_s) < inventory.start_s
-            }
-            for index, digest in digests.items():
-                if copy_counts[digest] < _REQUIRED_COPY_COUNT:
+            for index, certificate in run.get_reported_slices(inventory.start_s).items():
+                digest = certificate["sha256"]
+                if copy_counts[digest] < REQUIRED_COPY_COUNT:
                     yield (
                         f"run_id={run.run_id}: slice_index={index} has"
                         f" copy_count={copy_counts[digest]} at {inventory.start_s:.3f}"
@@ -138,9 +135,13 @@ def check_runs_end(operations: list[Operation], runs: Timelines) -> Iterator[str
         is_fetched = any(
             each.operation.kind == "fetch" and is_successful(each.operation) for each in audit
         )
+        last_request_s = max(operation.end_s for operation in run.operations)
+        may_have_expired = (
+            "retention_days" in run.job and run.get_earliest_deletion_time() < last_request_s
+        )
         if status.state not in OUTCOMES or status.fields["degraded_slice_count"] > 0:
             yield f"run_id={run.run_id} has the final status {status.fields}"
-        elif status.min_saved_count > 0 and not is_fetched:
+        elif status.min_saved_count > 0 and not is_fetched and not may_have_expired:
             yield f"run_id={run.run_id} was not fetched in the final audit"
 
 

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig
-from .operations import HistoryWriter, JsonObject, Operation, Result, read_clock
+from .operations import MODES_BY_KIND, HistoryWriter, JsonObject, Operation, Result, read_clock
 from .workload import write_job_file
 
 _FAILOVER_NODE_COUNT = 3
@@ -31,8 +31,16 @@ def hash_slice_files(directory: Path) -> list[str]:
 
 class CommandClient:
     def __init__(
-        self, executable: Path, config: ClientConfig, history: HistoryWriter, seed: int
+        self,
+        executable: Path,
+        config: ClientConfig,
+        history: HistoryWriter,
+        seed: int,
+        model_directory: Path,
     ) -> None:
+        # Each submission of a job with `model_files` overwrites the same files.
+        self._model_directory = model_directory
+        self._model_lock = threading.Lock()
         self._executable = executable
         self._config = config
         self._history = history
@@ -90,24 +98,37 @@ class CommandClient:
 
     @contextlib.contextmanager
     def _prepare_command(self, kind: str, request: JsonObject) -> Iterator[tuple[list[str], Path]]:
-        api_urls = self._config.api_urls
-        with tempfile.TemporaryDirectory() as directory_name:
+        has_model_files = "model_files" in request.get("job", {})
+        with (
+            self._model_lock if has_model_files else contextlib.nullcontext(),
+            tempfile.TemporaryDirectory() as directory_name,
+        ):
+            api_urls = list(self._config.api_urls)
             directory = Path(directory_name)
             config_path = self._config.write_subset(
                 self._generator.sample(api_urls, min(len(api_urls), _FAILOVER_NODE_COUNT)),
                 directory,
             )
-            command = [self._executable, kind, *_make_arguments(kind, request, directory), "--json"]
+            job_directory = self._model_directory if has_model_files else directory
+            command = [self._executable, *_make_arguments(kind, request, job_directory), "--json"]
             command += ["--config", config_path, "--retry-timeout", _RETRY_TIMEOUT_S]
             yield [str(argument) for argument in command], directory
 
 
 def _make_arguments(kind: str, request: JsonObject, directory: Path) -> list[object]:
     if kind == "list":
-        return []
+        return [kind]
+    if kind in MODES_BY_KIND:
+        options = ["--no-wait"] if kind == "drain" and "no_wait" in request else []
+        return ["cluster", kind, request["node"], *options]
     if kind == "submit":
-        return [write_job_file(request["job"], directory), "--request-id", request["request_id"]]
-    arguments = [request["run_id"]]
+        return [
+            kind,
+            write_job_file(request["job"], directory),
+            "--request-id",
+            request["request_id"],
+        ]
+    arguments = [kind, request["run_id"]]
     if kind == "watch":
         arguments += ["--from-slice", request["from_slice"]]
     if kind == "fetch":

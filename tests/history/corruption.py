@@ -1,6 +1,7 @@
-"""Random damage to the data directory of a stopped node."""
+"""Random damage to a node's data directory."""
 
 import contextlib
+import os
 import random
 import sqlite3
 from pathlib import Path
@@ -8,10 +9,11 @@ from pathlib import Path
 from .inventory import list_blob_files
 
 _SECTOR_SIZE_BYTES = 512
+_CORRUPTED_BLOB_FRACTION = 0.3
 
 
 def corrupt_data_directory(data_directory: Path, generator: random.Random) -> str:
-    """Damages one metadata row or one file, and returns the kind of damage."""
+    """Damages one metadata row or one file of a stopped node, and returns the kind of damage."""
     database_path = data_directory / "metadata.sqlite"
     target = generator.choices(["row", "database", "log", "blob"], weights=[4, 3, 2, 1])[0]
     if target == "blob" and (blob_paths := list_blob_files(data_directory)):
@@ -24,6 +26,20 @@ def corrupt_data_directory(data_directory: Path, generator: random.Random) -> st
         # The log's pages would otherwise hide most damage to the file.
         database.execute("PRAGMA wal_checkpoint")
     return f"database_{_corrupt_file(database_path, generator)}"
+
+
+def corrupt_blobs(data_directory: Path, generator: random.Random) -> None:
+    """Truncates or overwrites some blobs. The node may be running."""
+    for path in list_blob_files(data_directory):
+        if generator.random() >= _CORRUPTED_BLOB_FRACTION:
+            continue
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as blob_file:
+            size_bytes = blob_file.seek(0, os.SEEK_END)
+            blob_file.seek(int(generator.random() * size_bytes))
+            if generator.random() < 0.5:
+                blob_file.truncate()
+            else:
+                blob_file.write(b"\xff")
 
 
 def _flip_bit(content: bytes, generator: random.Random) -> bytes:

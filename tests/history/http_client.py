@@ -8,7 +8,7 @@ import ssl
 import urllib.parse
 
 from .client_config import ClientConfig
-from .operations import HistoryWriter, JsonObject, Operation, Result, read_clock
+from .operations import MODES_BY_KIND, HistoryWriter, JsonObject, Operation, Result, read_clock
 
 _RESULTS_BY_STATUS = {
     200: Result.OK,
@@ -26,7 +26,7 @@ _ROUTES = {
     "cancel": ("POST", "/v1/runs/{run_id}/cancel"),
     "delete": ("DELETE", "/v1/runs/{run_id}"),
     "cluster": ("GET", "/v1/cluster"),
-}
+} | dict.fromkeys(MODES_BY_KIND, ("PUT", "/v1/nodes/{node}/mode"))
 # Longer than most injected pauses, so that the history includes the responses of resumed nodes.
 DEFAULT_TIMEOUT_S = 12.0
 
@@ -73,12 +73,19 @@ class HttpClient:
             else http.client.HTTPConnection(url.netloc, timeout=timeout_s)
         )
         try:
-            body = json.dumps(request) if kind == "submit" else None
+            body = _make_body(kind, request)
             connection.request(method, path_template.format_map(request), body, self._headers)
             response = connection.getresponse()
             return response.status, response.read()
         finally:
             connection.close()
+
+
+def _make_body(kind: str, request: JsonObject) -> str | None:
+    if kind in MODES_BY_KIND:
+        fields = {key: value for key, value in request.items() if key != "node"}
+        return json.dumps(fields | {"mode": MODES_BY_KIND[kind]})
+    return json.dumps(request) if kind == "submit" else None
 
 
 def _parse_response(kind: str, status: int, body: bytes) -> tuple[Result, JsonObject]:

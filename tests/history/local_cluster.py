@@ -3,12 +3,16 @@
 import contextlib
 import dataclasses
 import json
+import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig, read_client_config
+from .operations import JsonObject
+from .wall_clock import WallClock, build_clock_library
 
 _JOIN_TIMEOUT_S = 120
 
@@ -21,11 +25,14 @@ class ClusterOptions:
 
 
 class LocalNode:
-    def __init__(self, daemon_executable: Path, name: str, data_directory: Path) -> None:
-        self.name = name
-        self.data_directory = data_directory
+    def __init__(self, daemon_executable: Path, fields: JsonObject, clock_library: Path) -> None:
+        """`fields` is the node's entry in the output of `cluster up`."""
+        self.name: str = fields["name"]
+        self.api_url: str = fields["api_url"]
+        self.data_directory = Path(fields["data_directory"])
+        self.clock = WallClock(clock_library, self.data_directory.with_name("clock_offset"))
         self._daemon_executable = daemon_executable
-        self._log_path = data_directory.with_name("node.log")
+        self._log_path = self.data_directory.with_name("node.log")
         self.start_process()
 
     def start_process(self) -> None:
@@ -36,6 +43,7 @@ class LocalNode:
                 [self._daemon_executable, "--config", directory / "node.toml"],
                 stdout=log_file,
                 stderr=log_file,
+                env=self.clock.environment,
             )
 
     def wait_until_joined(self) -> None:
@@ -52,11 +60,50 @@ class LocalNode:
         self.process.kill()
         self.process.wait()
 
+    @contextlib.contextmanager
+    def stop_process(self) -> Iterator[None]:
+        self.kill_process()
+        try:
+            yield
+        finally:
+            self.start_process()
+
+    @contextlib.contextmanager
+    def pause_process(self) -> Iterator[None]:
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
+
+@dataclasses.dataclass
+class LocalCluster:
+    directory: Path
+    config: ClientConfig
+    heartbeat_interval_s: float
+    nodes: list[LocalNode] = dataclasses.field(default_factory=list)
+    discarded_names: list[str] = dataclasses.field(default_factory=list)
+
+    def discard_node(self, node: LocalNode) -> None:
+        """Ends the node's process if it still runs, erases its disk, and tells the clients."""
+        node.process.kill()
+        node.process.wait()
+        shutil.rmtree(node.data_directory, ignore_errors=True)
+        self.nodes.remove(node)
+        self.config.api_urls.remove(node.api_url)
+        self.discarded_names.append(node.name)
+
+    def close(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for node in self.nodes:
+                stack.callback(node.kill_process)
+
 
 @contextlib.contextmanager
 def open_local_cluster(
     executable: Path, directory: Path, options: ClusterOptions
-) -> Iterator[tuple[ClientConfig, list[LocalNode]]]:
+) -> Iterator[LocalCluster]:
     """Creates a cluster with `cluster up`, and restarts its nodes as children of this process."""
     location = ["--directory", str(directory)]
     arguments = [
@@ -66,15 +113,15 @@ def open_local_cluster(
     ]
     try:
         command = [str(executable), "cluster", "up", "--json", "--cost-scale", "1,1,2"]
-        cluster = json.loads(subprocess.check_output(command + location + arguments))
+        output = json.loads(subprocess.check_output(command + location + arguments))
     finally:
         subprocess.check_output([str(executable), "cluster", "down", *location])
-    with contextlib.ExitStack() as stack:
-        nodes = []
-        for fields in cluster["nodes"]:
-            node = LocalNode(
-                executable.with_name("parareald"), fields["name"], Path(fields["data_directory"])
+    config = read_client_config(Path(output["client_config"]))
+    clock_library = build_clock_library(directory)
+    cluster = LocalCluster(directory, config, options.heartbeat_interval_ms / 1000)
+    with contextlib.closing(cluster):
+        for fields in output["nodes"]:
+            cluster.nodes.append(
+                LocalNode(executable.with_name("parareald"), fields, clock_library)
             )
-            stack.callback(node.kill_process)
-            nodes.append(node)
-        yield read_client_config(Path(cluster["client_config"])), nodes
+        yield cluster

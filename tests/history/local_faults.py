@@ -2,16 +2,13 @@
 
 import contextlib
 import itertools
-import os
 import random
 import shutil
-import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from .corruption import corrupt_data_directory
-from .inventory import list_blob_files
+from .corruption import corrupt_blobs, corrupt_data_directory
 from .local_cluster import LocalNode
 from .operations import HistoryWriter, read_clock
 
@@ -20,7 +17,6 @@ _DISK_FAULT_NODE_COUNT = 2
 # In heartbeat intervals. The range includes outages on both sides of the takeover timeout of 6.
 _MAX_OUTAGE = 12
 _MAX_GAP = 4
-_CORRUPTED_BLOB_FRACTION = 0.3
 
 
 class FaultInjector:
@@ -54,7 +50,7 @@ class FaultInjector:
         self._history.append_note("fault", action="kill_cluster")
         with contextlib.ExitStack() as stack:
             for node in self._nodes:
-                stack.enter_context(_stop_node(node))
+                stack.enter_context(node.stop_process())
         self._run_sequences(sequences, duration_s / 2)
         # A restart has the copies verified at once; the scrub would take another minute.
         for node in self._nodes[:_DISK_FAULT_NODE_COUNT]:
@@ -95,56 +91,36 @@ class FaultInjector:
 
     @staticmethod
     def _kill_node(node: LocalNode, outage_s: float) -> None:
-        with _stop_node(node):
+        with node.stop_process():
             time.sleep(outage_s)
 
     @staticmethod
     def _pause_node(node: LocalNode, outage_s: float) -> None:
-        node.process.send_signal(signal.SIGSTOP)
-        time.sleep(outage_s)
-        node.process.send_signal(signal.SIGCONT)
+        with node.pause_process():
+            time.sleep(outage_s)
 
     @staticmethod
     def _wipe_disk(node: LocalNode, outage_s: float) -> None:
-        with _stop_node(node):
+        with node.stop_process():
             shutil.rmtree(node.data_directory, ignore_errors=True)
             time.sleep(outage_s)
 
     @staticmethod
     def _roll_back_disk(node: LocalNode, snapshot_age_s: float) -> None:
         snapshot_directory = node.data_directory.with_name("snapshot")
-        with _stop_node(node):
+        with node.stop_process():
             shutil.copytree(node.data_directory, snapshot_directory)
         time.sleep(snapshot_age_s)
-        with _stop_node(node):
+        with node.stop_process():
             shutil.rmtree(node.data_directory)
             snapshot_directory.rename(node.data_directory)
 
     def _corrupt_disk(self, node: LocalNode, _outage_s: float) -> None:
         node.wait_until_joined()
-        with _stop_node(node):
+        with node.stop_process():
             kind = corrupt_data_directory(node.data_directory, self._generator)
         self._history.append_note("fault", action=f"corrupt_disk/{kind}", node=node.name)
         node.wait_until_joined()
 
     def _corrupt_blobs(self, node: LocalNode, _outage_s: float) -> None:
-        """Truncates or overwrites some blobs of a running node."""
-        for path in list_blob_files(node.data_directory):
-            if self._generator.random() >= _CORRUPTED_BLOB_FRACTION:
-                continue
-            with contextlib.suppress(FileNotFoundError), path.open("r+b") as blob_file:
-                size_bytes = blob_file.seek(0, os.SEEK_END)
-                blob_file.seek(int(self._generator.random() * size_bytes))
-                if self._generator.random() < 0.5:
-                    blob_file.truncate()
-                else:
-                    blob_file.write(b"\xff")
-
-
-@contextlib.contextmanager
-def _stop_node(node: LocalNode) -> Iterator[None]:
-    node.kill_process()
-    try:
-        yield
-    finally:
-        node.start_process()
+        corrupt_blobs(node.data_directory, self._generator)

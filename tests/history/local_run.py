@@ -8,7 +8,7 @@ from pathlib import Path
 from .cluster_checks import check_deleted_blobs, check_disk_copies
 from .inventory import merge_disk_scans, scan_disk
 from .local_cluster import ClusterOptions, LocalNode, open_local_cluster
-from .local_faults import FaultInjector
+from .local_operator import Operator
 from .operations import HistoryWriter, Operation, read_clock, read_history
 from .recorder import RecorderOptions, record_history
 from .timeline import build_timelines
@@ -20,19 +20,22 @@ def record_local_history(
     options: RecorderOptions,
     history_path: Path,
     cluster_options: ClusterOptions,
-    inject_faults: Callable[[FaultInjector], None],
+    run_load_phase: Callable[[Operator], None],
 ) -> None:
     """The nodes' logs and disks remain in `cluster/` beside `history_path`."""
     directory = history_path.with_name("cluster")
     directory.mkdir()
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
-        open_local_cluster(options.executable, directory, cluster_options) as (config, nodes),
+        open_local_cluster(options.executable, directory, cluster_options) as cluster,
     ):
-        heartbeat_interval_s = cluster_options.heartbeat_interval_ms / 1000
-        injector = FaultInjector(nodes, history, options.seed, heartbeat_interval_s)
-        record_history(config, options, history, lambda: inject_faults(injector))
-        history.append(_wait_for_disks(history_path, nodes, options.recovery_timeout_s))
+        record_history(
+            cluster.config,
+            options,
+            history,
+            lambda session: run_load_phase(Operator(cluster, session, history, options)),
+        )
+        history.append(_wait_for_disks(history_path, cluster.nodes, options.recovery_timeout_s))
 
 
 def _wait_for_disks(history_path: Path, nodes: list[LocalNode], timeout_s: float) -> Operation:

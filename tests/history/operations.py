@@ -12,6 +12,9 @@ FORMAT_VERSION = 1
 
 JsonObject = dict[str, Any]
 
+# The node mode that each kind of operation requests.
+MODES_BY_KIND = {"drain": "draining", "resume": "active", "remove": "removed"}
+
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 

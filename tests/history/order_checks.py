@@ -5,7 +5,15 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .timeline import ABSENT, OUTCOMES, UNLISTED, Observation, RunTimeline, get_certificates
+from .timeline import (
+    ABSENT,
+    ACTIVE_STATES,
+    OUTCOMES,
+    UNLISTED,
+    Observation,
+    RunTimeline,
+    get_certificates,
+)
 
 
 def check_completion(run: RunTimeline) -> Iterator[str]:
@@ -51,7 +59,7 @@ def check_monotonic_reads(run: RunTimeline) -> Iterator[str]:
                 f"{observation.operation.describe()} has {observation.max_saved_count} saved slices"
                 f" after {earlier.operation.describe()} had {earlier.min_saved_count}"
             )
-        is_active = observation.state in ("queued", "running")
+        is_active = observation.state in ACTIVE_STATES
         if outcome and is_active and outcome.end_s < observation.start_s:
             yield (
                 f"{observation.operation.describe()} is {observation.state}"
@@ -100,17 +108,17 @@ def check_single_outcome(run: RunTimeline) -> Iterator[str]:
 
 
 def check_never_forgotten(run: RunTimeline) -> Iterator[str]:
-    """Between its acknowledgement and a request to delete it, no node denies the run."""
+    """Between its acknowledgement and its deletion or expiry, no node denies the run."""
     yield from _find_denials(run, ABSENT)
 
 
 def check_always_listed(run: RunTimeline) -> Iterator[str]:
-    """Between its acknowledgement and a request to delete it, every list contains the run."""
+    """Between its acknowledgement and its deletion or expiry, every list contains the run."""
     yield from _find_denials(run, UNLISTED)
 
 
 def _find_denials(run: RunTimeline, state: str) -> Iterator[str]:
-    deletion_s = run.get_first_request_time("delete")
+    deletion_s = run.get_earliest_deletion_time()
     for observation in run.observations:
         is_live = run.acknowledged_s < observation.start_s and observation.end_s < deletion_s
         if observation.state == state and is_live:

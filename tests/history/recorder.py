@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import tempfile
 import time
 import uuid
 from collections.abc import Callable
@@ -34,13 +35,25 @@ def record_history(
     config: ClientConfig,
     options: RecorderOptions,
     history: HistoryWriter,
-    run_load_phase: Callable[[], object],
+    run_load_phase: Callable[[Session], object],
 ) -> None:
     """Submits jobs until `run_load_phase` returns. All faults must have ended by then."""
-    session = Session(
-        HttpClient(config, history, options.seed),
-        CommandClient(options.executable, config, history, options.seed),
-    )
+    with tempfile.TemporaryDirectory() as model_directory:
+        session = Session(
+            HttpClient(config, history, options.seed),
+            CommandClient(options.executable, config, history, options.seed, Path(model_directory)),
+        )
+        _run_clients(session, options, history, run_load_phase)
+        history.append_note("audit_start")
+        _audit_cluster(session, read_clock() + options.recovery_timeout_s)
+
+
+def _run_clients(
+    session: Session,
+    options: RecorderOptions,
+    history: HistoryWriter,
+    run_load_phase: Callable[[Session], object],
+) -> None:
     session.http.send_request("cluster", {})
     with ThreadPoolExecutor(options.analyst_count + options.reader_count) as executor:
         analysts = [
@@ -51,7 +64,7 @@ def record_history(
             for index in range(options.reader_count)
         ]
         try:
-            run_load_phase()
+            run_load_phase(session)
             history.append_note("load_end")
             session.load_ended.set()
             wait(analysts, options.recovery_timeout_s)
@@ -60,8 +73,6 @@ def record_history(
             session.clients_stopped.set()
     for client in analysts + readers:
         client.result()
-    history.append_note("audit_start")
-    _audit_cluster(session, read_clock() + options.recovery_timeout_s)
 
 
 def _create_analysts(session: Session, options: RecorderOptions) -> list[Analyst]:
@@ -77,7 +88,7 @@ def _create_analysts(session: Session, options: RecorderOptions) -> list[Analyst
 
 def _audit_cluster(session: Session, deadline_s: float) -> None:
     """Reads every run completely, and a run through every live node."""
-    cluster = _retry_until(deadline_s, functools.partial(session.http.send_request, "cluster", {}))
+    cluster = retry_until(deadline_s, functools.partial(session.http.send_request, "cluster", {}))
     api_urls = [node["api_url"] for node in cluster.response.get("nodes", ()) if node["alive"]]
     if not api_urls or not session.run_ids:
         return
@@ -94,12 +105,12 @@ def _audit_cluster(session: Session, deadline_s: float) -> None:
         ]
     for future in futures:
         future.result()
-    _retry_until(deadline_s, functools.partial(session.http.send_request, "list", {}, api_urls[0]))
+    retry_until(deadline_s, functools.partial(session.http.send_request, "list", {}, api_urls[0]))
 
 
 def _audit_run(session: Session, run_id: str, api_url: str, deadline_s: float) -> None:
     run = {"run_id": run_id}
-    status = _retry_until(
+    status = retry_until(
         deadline_s,
         functools.partial(session.http.send_request, "status", run, api_url),
         lambda operation: not operation.response.get("degraded_slice_count"),
@@ -107,15 +118,15 @@ def _audit_run(session: Session, run_id: str, api_url: str, deadline_s: float) -
     if not status.is_ok:
         return
     all_slices = run | {"from_slice": 0, "wait_s": 0}
-    _retry_until(
+    retry_until(
         deadline_s, functools.partial(session.http.send_request, "slices", all_slices, api_url)
     )
     if status.response["accepted_count"] > 0:
         fetch = run | {"partial": status.response["state"] != "complete"}
-        _retry_until(deadline_s, functools.partial(session.command.send_request, "fetch", fetch))
+        retry_until(deadline_s, functools.partial(session.command.send_request, "fetch", fetch))
 
 
-def _retry_until(
+def retry_until(
     deadline_s: float,
     send_request: Callable[[], Operation],
     is_final: Callable[[Operation], bool] = lambda _: True,

@@ -88,8 +88,8 @@ def check_fetch_labels(run: RunTimeline, _reference: Reference) -> Iterator[str]
 
 
 def check_results_readable(run: RunTimeline, _reference: Reference) -> Iterator[str]:
-    """Until a deletion is requested, reading saved data may be unavailable but never fails."""
-    deletion_s = run.get_first_request_time("delete")
+    """Until a deletion or expiry, reading saved data may be unavailable but never fails."""
+    deletion_s = run.get_earliest_deletion_time()
     completion_s = min(
         (each.end_s for each in run.observations if each.state == "complete"), default=deletion_s
     )

@@ -1,50 +1,29 @@
 """A short run under local faults has no violation, and each check detects a falsified history."""
 
 import base64
-import copy
-import dataclasses
 import math
-import os
-import shutil
 import struct
-from pathlib import Path
 
 import pytest
 
 from .checker import compute_references, find_violations, summarize_history
-from .local_cluster import ClusterOptions
-from .local_run import record_local_history
-from .operations import Result, read_history
-from .recorder import RecorderOptions
-from .timeline import build_timelines, get_run_id, is_successful
+from .operations import Result
+from .testing import EXECUTABLE, Falsifier, record_test_history
 from .workload import Workload
 
-DEFAULT_BUILD_DIRECTORY = Path(__file__).parents[2] / "build"
-BUILD_DIRECTORY = Path(os.environ.get("PARAREAL_BUILD_DIRECTORY", DEFAULT_BUILD_DIRECTORY))
-EXECUTABLE = BUILD_DIRECTORY.resolve() / "bin" / "parareal"
 WRONG_DIGEST = "0" * 64
 
 
 @pytest.fixture(scope="module")
 def operations(tmp_path_factory):
-    path = tmp_path_factory.mktemp("history") / "history.jsonl"
-    options = RecorderOptions(
-        EXECUTABLE,
+    return record_test_history(
+        tmp_path_factory.mktemp("history"),
         Workload(slice_count=16, solve_duration_s=0.1, cost_mode="sleep"),
         analyst_count=10,
-        reader_count=3,
-        seed=1,
-        recovery_timeout_s=180,
+        run_load_phase=lambda operator: operator.create_fault_injector().inject_faults(
+            duration_s=15
+        ),
     )
-    record_local_history(
-        options,
-        path,
-        ClusterOptions(node_count=7, solve_slot_count=2, heartbeat_interval_ms=200),
-        inject_faults=lambda injector: injector.inject_faults(duration_s=15),
-    )
-    for data_directory in path.parent.glob("cluster/*/data"):
-        shutil.rmtree(data_directory)
-    return read_history(path)
 
 
 @pytest.fixture(scope="module")
@@ -77,46 +56,6 @@ def test_history_covers_segments_with_and_without_splitting(operations):
     assert counts["total"] > counts["without_splitting"] > 0
     assert counts["with_means"] > 0
     assert counts["with_jumps"] > 0
-
-
-class Falsifier:
-    """Appends altered copies of the last operations on a complete run that was not deleted."""
-
-    def __init__(self, operations):
-        self.operations = copy.deepcopy(operations)
-        self._time_s = max(operation.end_s for operation in operations)
-        self.run = next(
-            run
-            for run in build_timelines(self.operations).values()
-            if not run.select_operations("cancel", "delete")
-            and run.job["tolerance"] > 0
-            and "seed" in run.job["model"]
-        )
-
-    def repeat_last(self, kind, result=Result.OK, **response_fields):
-        """Prefers an operation on the run, and otherwise redirects one on another run to it."""
-        last = max(
-            (each for each in self.operations if each.kind == kind and is_successful(each)),
-            key=lambda operation: (get_run_id(operation) == self.run.run_id, operation.start_s),
-        )
-        self._time_s += 2
-        operation = dataclasses.replace(
-            copy.deepcopy(last), start_s=self._time_s, end_s=self._time_s + 1, result=result
-        )
-        if "run_id" in operation.request:
-            operation.request["run_id"] = self.run.run_id
-        operation.response |= response_fields
-        self.operations.append(operation)
-        return operation
-
-    def repeat_slices(self):
-        return self.repeat_last("slices").response["slices"]
-
-    def repeat_fetch(self):
-        return self.repeat_last("fetch").response["files"]
-
-    def remove_operations(self, is_removed):
-        self.operations = [operation for operation in self.operations if not is_removed(operation)]
 
 
 def report_incomplete_run_as_complete(history):

@@ -5,7 +5,9 @@ import math
 from collections.abc import Iterator
 
 from .operations import JsonObject, Operation, Result
+from .workload import SECONDS_PER_DAY
 
+ACTIVE_STATES = frozenset({"queued", "running"})
 OUTCOMES = frozenset({"complete", "failed", "cancelled"})
 # Pseudo-states: the API denied that the run exists, or a list did not contain it.
 ABSENT = "absent"
@@ -35,6 +37,7 @@ class RunTimeline:
 
     run_id: str
     job: JsonObject
+    submitted_s: float
     acknowledged_s: float
     operations: list[Operation] = dataclasses.field(default_factory=list)
     observations: list[Observation] = dataclasses.field(default_factory=list)
@@ -45,6 +48,21 @@ class RunTimeline:
     def get_first_request_time(self, *kinds: str) -> float:
         """Returns when a request of one of `kinds` was first sent, or infinity."""
         return min((each.start_s for each in self.select_operations(*kinds)), default=math.inf)
+
+    def get_earliest_deletion_time(self) -> float:
+        """Returns when a deletion was first requested, or the run's retention can have elapsed."""
+        active_times_s = [each.start_s for each in self.observations if each.state in ACTIVE_STATES]
+        earliest_end_s = max([self.submitted_s, *active_times_s])
+        retention_s = self.job.get("retention_days", math.inf) * SECONDS_PER_DAY
+        return float(min(self.get_first_request_time("delete"), earliest_end_s + retention_s))
+
+    def get_reported_slices(self, time_s: float) -> dict[int, JsonObject]:
+        """Returns the last certificate that a client received before time_s, by slice index."""
+        return {
+            certificate["slice_index"]: certificate
+            for operation, certificate in self.iterate_certificates()
+            if certificate.get("received_s", operation.end_s) < time_s
+        }
 
     def is_deleted(self) -> bool:
         return any(observation.state == ABSENT for observation in self.observations)
@@ -73,12 +91,12 @@ def is_successful(operation: Operation) -> bool:
 
 def build_timelines(operations: list[Operation]) -> dict[str, RunTimeline]:
     timelines: dict[str, RunTimeline] = {}
-    for operation in sorted(operations, key=lambda operation: operation.end_s):
-        if operation.kind == "submit" and operation.is_ok:
-            run_id = operation.response["run_id"]
-            timelines.setdefault(
-                run_id, RunTimeline(run_id, operation.request["job"], operation.end_s)
-            )
+    submissions = [operation for operation in operations if operation.kind == "submit"]
+    for operation in sorted(submissions, key=lambda operation: operation.end_s):
+        if operation.is_ok and (run_id := operation.response["run_id"]) not in timelines:
+            job = operation.request["job"]
+            submitted_s = min(each.start_s for each in submissions if each.request["job"] == job)
+            timelines[run_id] = RunTimeline(run_id, job, submitted_s, operation.end_s)
     for operation in operations:
         run_id = get_run_id(operation)
         if operation.kind == "list" and operation.is_ok:

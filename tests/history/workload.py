@@ -57,6 +57,31 @@ _SCHEMES: tuple[JsonObject, ...] = (
 _SEGMENT_SETTINGS = (None, None, (3, True), (2, False), (4, False), None, (2, True))
 # The periods end inside slices.
 _OUTPUT = {"means": 1000, "sampling": 70, "snapshots": 900}
+SECONDS_PER_DAY = 86400
+# One elapses during a history. The other is far shorter than a clock step.
+_RETENTIONS_S = (4, 3600)
+_EDITED_MODEL_PERIOD = 4
+_EDITED_MODEL_SOURCE = """
+import pathlib
+
+import numpy
+
+
+class Model:
+    version = "1"
+
+    def __init__(self, config):
+        config.add_variable("mass", {"cell": 8})
+
+    def get_initial_state(self):
+        return {"mass": numpy.arange(8.0)}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        inflow = float((pathlib.Path(__file__).parent / "edited.d/inflow").read_text())
+        for _ in range(step_count):
+            state["mass"] = state["mass"] * 0.9999%03d + inflow
+        return state
+"""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,6 +90,8 @@ class Workload:
     solve_duration_s: float
     cost_mode: str
     largest_grid: tuple[int, ...] = DEFAULT_LARGEST_GRID
+    has_retention: bool = False
+    has_edited_model: bool = False
 
     def generate_jobs(self, name_prefix: str, seed: int, first_index: int) -> Iterator[JsonObject]:
         """Yields jobs with distinct names, cycling through the variants from `first_index`."""
@@ -78,6 +105,10 @@ class Workload:
             if "scheme" in job and (settings := _SEGMENT_SETTINGS[index % len(_SEGMENT_SETTINGS)]):
                 segment_slice_count, job["splitting"] = settings
                 job["scheme"] = job["scheme"] | {"segment_slices": segment_slice_count}
+            if self.has_retention and generator.random() < 0.6:
+                job["retention_days"] = generator.choice(_RETENTIONS_S) / SECONDS_PER_DAY
+            if self.has_edited_model and index % _EDITED_MODEL_PERIOD == 0:
+                job = _use_edited_model(job, generator)
             yield job
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
@@ -116,16 +147,38 @@ class Workload:
         }
 
 
+def _use_edited_model(job: JsonObject, generator: random.Random) -> JsonObject:
+    """Returns `job` with an edited model, whose version string and file sizes never change."""
+    return {key: value for key, value in job.items() if key != "scheme"} | {
+        "model": {"name": "edited", "source": "edited.model.py"},
+        "model_files": {
+            "edited.model.py": _EDITED_MODEL_SOURCE % generator.randrange(3),
+            "edited.d/inflow": f"{generator.random():.12f}",
+        },
+    }
+
+
 def make_conflicting_job(job: JsonObject) -> JsonObject:
     """Returns a job with a different result, to be submitted under the request ID of `job`."""
+    if files := job.get("model_files"):
+        return job | {
+            "model_files": files | {"edited.d/inflow": "1" + files["edited.d/inflow"][1:]}
+        }
     return job | {"name": job["name"] + "-conflicting", "steps": job["steps"] + 1}
 
 
 def write_job_file(job: JsonObject, directory: Path) -> Path:
-    """Writes `job` as TOML. Its scalars and arrays have the same syntax in JSON and TOML."""
+    """Writes `job` as TOML, and the texts of its `model_files` beside it.
+
+    Its scalars and arrays have the same syntax in JSON and TOML.
+    """
     lines = []
     for key, value in job.items():
-        if isinstance(value, dict):
+        if key == "model_files":
+            for name, text in value.items():
+                (directory / name).parent.mkdir(exist_ok=True)
+                (directory / name).write_text(text)
+        elif isinstance(value, dict):
             lines += [f"{key}.{name} = {json.dumps(item)}" for name, item in value.items()]
         else:
             lines.append(f"{key} = {json.dumps(value)}")
