@@ -74,6 +74,30 @@ def test_run_fails_and_no_node_is_blamed(
     cluster.complete_run(job)
 
 
+def test_sample_is_repeated_on_another_node(start_cluster, model_directory, model_environment, tmp_path):
+    compile_slab_plugin(
+        model_directory,
+        'if (first_step_index == 8 && step_count == 3) fputs("sample of slice 1\\n", stderr);',
+    )
+    cluster = start_cluster(2, "--heartbeat-interval-ms", 4000, environment=model_environment)
+    cluster.complete_run(write_job(tmp_path / "job.toml", **SLAB_JOB | {"steps": 16, "slices": 2}))
+    assert all("sample of slice 1" in cluster.read_log(index) for index in range(2))
+
+
+def test_hung_repetition_only_delays_the_run(start_cluster, model_directory, model_environment, tmp_path):
+    # mkdir succeeds once for each path, so only the sample's second solve hangs.
+    compile_slab_plugin(
+        model_directory,
+        f'if (first_step_index == 8 && step_count == 3 && mkdir("{tmp_path}/first", 0700) != 0 &&'
+        f'    mkdir("{tmp_path}/second", 0700) == 0) pause();',
+        header="#include <sys/stat.h>",
+    )
+    cluster = start_cluster(2, "--heartbeat-interval-ms", 200, environment=model_environment)
+    job = write_job(tmp_path / "job.toml", **SLAB_JOB | {"steps": 16, "slices": 2})
+    assert cluster.wait_for_state(cluster.submit(job), "complete", "failed")["state"] == "complete"
+    assert (tmp_path / "second").exists()
+
+
 def test_in_process_run_fails(model_directory, model_environment, job, tmp_path):
     write_slab_python_model(model_directory, "heat += 1 + OFFSET", header=RANDOM_HEADER)
     result = Client(environment=model_environment).run(
