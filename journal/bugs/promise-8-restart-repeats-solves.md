@@ -17,13 +17,14 @@ restored slices.
 
 **Tests.** `StaggeredOutageTest.RestartedNodesAwaitConfirmedProgress` and `RestartTest.RestoredSliceRecreatesNoRetiredSlice`.
 
-**Open.** A survivor cannot learn during the outage what the majority has saved. It takes over such slices, and may recruit
-restarted nodes for them. The oldest that we saw in a real cluster was saved 5 s before the outage. Preventing that would
-stop all computation while a record is unavailable. `tests/known_issues/test_restart_cost.py` covers it. No fix was attempted for
-the cost of a solve that is lost within a segment. A middle solve covers its segment in one task, and [real input](../segments.md) makes it costly.
+**Fixed with [checkpoints](../checkpoints.md).** A survivor took over slices that the majority had saved up to 5 s before the outage. We thought
+that preventing this would stop all computation while a record is unavailable. It only needs a question to the live holders, without a
+majority. `test_restarted_nodes_solve_no_saved_slice_again` tests it.
+
+**Open.** A middle solve covers its segment in one task, and [real input](../segments.md) makes it costly.
 With 16 slices per segment and half the fine solver's cost, its loss repeats the work of 8 fine solves (`tests/known_issues/test_lost_middle_solve.py`).
 
-**Partly fixed: one crash replays a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
+**One crash replayed a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
 node could solve it, and killed that node after 24 saved slices. A second large node, which had returned meanwhile, solved all 24 again.
 The placement is fixed at the submission, so one node had every slice log and its copy, and the replay began at the job's inputs.
 The result is right, and 8fb0f03 does the same.
@@ -31,5 +32,4 @@ The result is right, and 8fb0f03 does the same.
 If only one node can solve a run, its placement now includes the equipped, active nodes that are down. The live node is their
 substitute until they return, which costs takeovers (not measured). `test_crash_of_the_only_capable_node_solves_no_saved_slice_again` tests it.
 
-**Open.** A node that becomes capable only after the submission still gets no slice.
-A fix for that must resume from a saved output. `test_crash_of_the_only_placed_node_solves_no_saved_slice_again` shows it.
+A node that becomes capable only after the submission gets no slice until that crash, and now resumes from the last checkpoint.

@@ -130,8 +130,9 @@ class BlobTable {
   std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;
   // The pinning run IDs of each unreadable blob, until it is durable again.
   std::map<Digest, std::set<std::string>> suspended_pins_;
-  // The blobs that had no permanent pin at the start, which damaged or old metadata may have lost. They are
-  // kept until the node has caught up and the record holders have stopped pinning them again.
+  // The blobs that had no permanent pin at the start, which damaged or old metadata may have lost.
+  // They are kept until the node has caught up and the record holders have stopped pinning them
+  // again.
   std::set<Digest> recovered_digests_;
   Instant recovery_progress_time_ = context_.runtime.get_time();
   std::unordered_map<Digest, Watchers> watchers_;

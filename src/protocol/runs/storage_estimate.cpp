@@ -10,8 +10,9 @@ namespace {
 // Two copies each of the output and of the start state. Inside a segment, the start state is the
 // predecessor's output, and a single sweep's forwarded coarse state takes its space.
 constexpr int64_t kSavedStateCountPerSlice = 4;
-// In the links' logs and the solvers, while all slices of a latency run iterate at once.
-constexpr int64_t kTransientStateCountPerSlice = 32;
+// Two copies of a checkpoint, which grows with the sweeps: see journal/checkpoints.md.
+constexpr int64_t kLatencyCheckpointStateCount = 64;
+constexpr int64_t kIteratedCheckpointStateCount = 8;
 constexpr int64_t kDiagnosticsCopyCount = 2;
 // Both ends of a link inside a segment keep two iterates: a fine output, its diagnostics and a
 // coarse output each. The last fine output is the saved one.
@@ -29,7 +30,10 @@ int64_t count_iterated_slices(const pb::Problem& problem) {
 int64_t estimate_storage_bytes(const pb::Problem& problem) {
   int64_t state_count = kSavedStateCountPerSlice * problem.slice_count();
   if (problem.scheme().has_latency()) {
-    state_count += kTransientStateCountPerSlice * count_iterated_slices(problem);
+    state_count += kLatencyCheckpointStateCount * count_iterated_slices(problem);
+  } else if (!problem.scheme().has_single_sweep() &&
+             get_segment_count(problem) == problem.slice_count()) {
+    state_count += kIteratedCheckpointStateCount * count_iterated_slices(problem);
   }
   int64_t diagnostics_count = kDiagnosticsCopyCount;
   if (!problem.scheme().has_single_sweep() && get_segment_count(problem) < problem.slice_count()) {

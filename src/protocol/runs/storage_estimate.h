@@ -10,7 +10,7 @@ namespace parareal {
 // The last slices of the run, which have an error budget. The earlier ones are solved serially.
 int64_t count_iterated_slices(const pb::Problem& problem);
 
-// The peak total of all nodes: the saved copies, and a latency run's message logs.
+// The peak total of all nodes: the saved copies, and the checkpoints of a typical number of sweeps.
 int64_t estimate_storage_bytes(const pb::Problem& problem);
 
 // The size of one copy of the problem's bundle.
