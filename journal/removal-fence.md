@@ -42,6 +42,9 @@ every node are deleted.
 - **Five of eight holders of an undecided creation were removed** (1 of 3,500 seeds, with the new fault of concurrent removals). The repeated submission completed the
   creation, and the run failed with `record_lost`. It had never been acknowledged. Only a node that stays may know the value, so the leaving ones cannot
   prevent that. It is documented, and the checker permits exactly that case.
+- **Ten of twelve nodes were removed, and later restarted together** behind a partition (seed 181). They were a majority of the roster that they had stored, and
+  called a later run unknown. Storing a node's own removal would not cover silent nodes, which never learn of it. Instead, a fenced node serves no client and counts
+  in no such quorum: every majority of the old roster includes a node that stored the fence.
 
 ## Cost
 

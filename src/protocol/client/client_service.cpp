@@ -75,6 +75,11 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
                                      ? gossip_.check_roster_access()
                                      : gossip_.check_joined();
   if (!readiness) return handler(make_error_response(readiness.error()));
+  if (context_.membership.get_self().is_fenced() && !request.has_get_cluster()) {
+    return handler(make_error_response(make_error(
+        ErrorCode::kUnavailable, "node {} is being removed, or has been; ask another node",
+        context_.runtime.get_name())));
+  }
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
       return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));

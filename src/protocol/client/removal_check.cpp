@@ -21,7 +21,14 @@ Quorum make_quorum(const NodeContext& context, const std::vector<pb::NodeReferen
 
 Result<void> check_silent_removal_quorum(const NodeContext& context, const NodeNames& leaving_names,
                                          const ModeAnswers& answers) {
-  if (make_quorum(context, answers.nodes).covers_creations()) return {};
+  // Nodes that were removed one after another can be a majority of an outdated roster.
+  const int64_t unfenced_count = std::ranges::count_if(answers.nodes, [&](const auto& node) {
+    return !context.membership.find(node.name())->is_fenced();
+  });
+  if (2 * unfenced_count > std::ssize(context.membership.get_roster()) &&
+      make_quorum(context, answers.nodes).covers_creations()) {
+    return {};
+  }
   return make_error(ErrorCode::kUnavailable,
                     "{} cannot be removed, since the nodes that do not answer could create runs by "
                     "themselves; expected a majority of every run's record holders. {}",

@@ -37,7 +37,10 @@ uint64_t hash_roster_entry(const pb::Member& member) {
 }
 
 uint64_t hash_member_starts(const pb::Member& member) {
-  uint64_t hash = 0;
+  // A node that has missed a fence, perhaps its own, must not count one that knows of it.
+  uint64_t hash = member.is_fenced() && member.mode() != pb::NODE_MODE_REMOVED
+                      ? compute_hash(member.name())
+                      : 0;
   for (const uint64_t id : member.highest_start_ids()) {
     hash ^= compute_hash(member.name(), id + member.process().start_number());
   }

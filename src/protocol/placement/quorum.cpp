@@ -92,6 +92,8 @@ void Quorum::select_voters(const std::string& run_id) {
 }
 
 void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up, bool knows_same_starts) {
+  const pb::Member* member = membership_->find(node.name());
+  if (member && member->is_fenced()) return;
   for (Voter& voter : voters_) {
     if (!is_same_disk(voter.node, node)) continue;
     voter.has_answered = true;

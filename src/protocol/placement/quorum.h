@@ -41,7 +41,7 @@ class Quorum {
   const std::vector<Voter>& get_voters() const { return voters_; }
   // Keeps the voters that may be in the run's group under some roster.
   void select_voters(const std::string& run_id);
-  // Does nothing if `node` is no voter.
+  // Does nothing if `node` is no voter, or is fenced and so may have been removed.
   void add_answer(const pb::NodeReference& node, bool is_caught_up, bool knows_same_starts = true);
 
   // Whether every majority contains an answering voter that cannot have forgotten its vote. Of the

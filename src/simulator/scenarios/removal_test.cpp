@@ -361,6 +361,41 @@ TEST(RemovalTest, FencedNodeTakesNothingNewAndCannotBeResumed) {
   }
 }
 
+TEST(RemovalTest, RemovedNodesThatRestartTogetherAreNoQuorum) {
+  for (const bool are_silent : {false, true}) {
+    Scenario scenario({.node_count = 7});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    // No leaving node learns of more than the fences.
+    cluster.get_network().set_filter([](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      const auto& members =
+          envelope.has_rumors() ? envelope.rumors().members() : envelope.mode_exchange().members();
+      return message.destination_index < 2 ||
+             std::ranges::count(members, pb::NODE_MODE_REMOVED, &pb::Member::mode) == 0;
+    });
+    if (are_silent) {
+      stop_nodes(scenario, {"n5", "n6"});
+      remove_nodes(scenario, {"n5", "n6"});
+    } else {
+      ASSERT_EQ(remove_nodes(scenario, {"n2", "n3", "n4", "n5", "n6"}), "");
+    }
+    ASSERT_EQ(get_cluster_status(scenario, 0).members(6).mode(), pb::NODE_MODE_REMOVED);
+    separate_nodes(cluster, 2);
+    stop_nodes(scenario, {"n2", "n3", "n4", "n5", "n6"});
+    for (int index = 2; index < 7; ++index) scenario.get_node(index).start();
+    scenario.get_loop().run_for(1min);
+    for (int index = 2; index < 7; ++index) {
+      for (const pb::ClientRequest& request :
+           {make_get_request(scenario.get_run_id()),
+            make_submit_request("other", scenario.get_job()), make_removal_request({"n0", "n1"})}) {
+        EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(index), request)))
+            << index;
+      }
+    }
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 TEST(RemovalTest, LostInputPreventsNoRemovalOfARunningNode) {
   Scenario scenario({.has_input = true});
   store_run(scenario);
