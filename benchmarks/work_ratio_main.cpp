@@ -18,6 +18,7 @@
 #include "scheme/problem/segments.h"
 #include "scheme/problem/state_variables.h"
 #include "scheme/selection/method.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_description.h"
 #include "standard_cases/standard_cases.h"
 
@@ -117,7 +118,7 @@ void write_tasks(const std::string& path, const InProcessRun& run, const Replay&
 }
 
 Result<Json> measure_job(const Options& options, cli::LoadedJob& job) {
-  if (!cli::is_model_reentrant(job)) {
+  if (!has_proved_model(job.get_problem())) {
     return make_error(ErrorCode::kInvalidArgument, "model.name={}; expected ocean-heat",
                       job.get_problem().model().name());
   }
