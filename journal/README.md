@@ -72,6 +72,7 @@ open ones.
 | [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |
 | [restart-files](restart-files.md) | What can be continued, and how does a state keep its clock and bound outside the cluster? |
+| [jobs-with-bundles](jobs-with-bundles.md) | How does a job carry its model, and how do registered models and earlier runs fit in? |
 | [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
 | [bundle-packing](bundle-packing.md) | Which files go into a model's bundle, and what does an edit cost? |
 | [cpu-classes-and-samples](cpu-classes-and-samples.md) | How does a run exclude bits that depend on the CPU or the process? |

@@ -24,3 +24,9 @@ from a change of another file. The error names the value of `model.data_files_di
 **Why the deleted file has no fix with this digest.** A skipped initial file that was deleted, and a forcing file that was deleted from a globbed
 directory, give the same inherited digest and the same opened files. The first must run and the second must fail. Telling them apart needs
 the first run to record what its constructor reads with an `initial_state`, which no run stores.
+
+## Ended by bundles
+
+A run now has [one immutable copy of its model](../jobs-with-bundles.md), so no file is traced or compared. The tests of the
+rule are `test_continuation_survives_deletion_of_the_initial_file` and
+`test_continuation_inherits_the_bundle_unless_it_has_a_source`.

@@ -207,3 +207,9 @@ and `test_first_job_may_build_a_cache_from_a_source_that_python_reads`.
 | A hard link or a backdated symbolic link at a random path | It looks like a renamed input. Accepting equal bytes under any path was tried, and gave wrong results ("Renamed inputs"). |
 | A changed initial file, if the solver rejects the piecewise constant state | The worker then has no state with a known result. Skipping the probe would hide a change of the solver. |
 | Another copy of a cache that Python reads | Ignoring `data_files_digest` was tried, and gave wrong results. A continuation, `serial` and `verify` have only that digest, whose definition stored runs fix. |
+
+## Ended by bundles
+
+A run now has [one immutable copy of its model](../jobs-with-bundles.md), so no file is traced or compared. The tests of the
+rule are `test_two_analysts_run_versions_of_one_model_while_editing_it` and
+`tests/models/test_sandbox.py`.

@@ -159,7 +159,7 @@ One full disk of three thus let an outdated node decide. Such a node now counts 
 The check of free space summed all inputs on every poll, including those that were stored or had just arrived. It now sums only
 those without a file. Test: `test_stored_input_needs_no_free_space`.
 
-## Open
+## Open at 906f353
 
 `tests/known_issues/test_model_digests.py` and `test_perturbed_states.py` have a test of each form.
 
@@ -171,3 +171,9 @@ those without a file. Test: `test_stored_input_needs_no_free_space`.
 | A refused variable of pure rounding noise | Its samples equal those of an outdated variable of small magnitude. An allowance was tried, and gave wrong results. |
 | Refused copies of a cache of `get_initial_state`, without extended attributes | Such a copy looks like an outdated input. |
 | An unsampled initial value of a perturbation, from an external or a compiled model's file | External files may validly differ, and a compiled model is not traced. No digest of the state tolerates another libm, so the client would have to upload the unperturbed state, which needs a new key of the job. |
+
+## Ended by bundles
+
+A run now has [one immutable copy of its model](../jobs-with-bundles.md), so no file is traced or compared. The tests of the
+rule are `test_node_with_outdated_files_does_not_decide_what_a_name_means` and
+`test_perturbation_starts_from_the_initial_file_of_the_bundle`.

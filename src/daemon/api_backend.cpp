@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "common/input_parts.h"
 #include "scheme/selection/model_id.h"
 #include "worker/description_files.h"
 
@@ -88,6 +89,25 @@ Result<api::BlobContent> open_verified_blob(BlobStore& store, const Result<BlobH
                           }};
 }
 
+// A client uploads no input that the store has, so a damaged one must leave the store.
+void discard_damaged_inputs(const BackendServices& services, const pb::Problem& problem,
+                            const api::Callback<CompletedProblem>& callback,
+                            Result<CompletedProblem> completed) {
+  if (completed || completed.error().code == ErrorCode::kInvalidArgument)
+    return callback(std::move(completed));
+  const auto verify_inputs = [&store = services.store, problem, completed] {
+    Error error = completed.error();
+    for (const pb::ModelInput& input : problem.model().inputs()) {
+      const BlobHandle blob = store.find(input.blob().digest());
+      if (!blob || store.verify(blob) || store.find(blob->digest)) continue;
+      error = make_error(ErrorCode::kUnavailable, "model.inputs.{} is damaged; an intact copy {}",
+                         input.name(), kMissingInputDescription);
+    }
+    return error;
+  };
+  run_file_operation(services, verify_inputs, callback);
+}
+
 void complete_bundled_problem(const BackendServices& services, const pb::Problem& problem,
                               const api::Callback<CompletedProblem>& callback) {
   const std::string path_prefix = services.store.make_temporary_path();
@@ -134,6 +154,7 @@ void ApiBackend::send_request(const pb::ClientRequest& request,
 
 void ApiBackend::complete_problem(const pb::Problem& problem,
                                   api::Callback<CompletedProblem> callback) {
+  callback = std::bind_front(discard_damaged_inputs, std::cref(services_), problem, callback);
   if (has_proved_model(problem))
     return services_.problem_completer.complete_problem(problem, std::move(callback));
   resolve_bundle(problem.model(), [this, bundled_problem = problem, callback = std::move(callback)](

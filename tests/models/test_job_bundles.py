@@ -265,7 +265,8 @@ def test_submission_replaces_the_damaged_blobs_of_its_node(start_cluster, tmp_pa
     assert paths
     for path in paths:
         path.write_bytes(b"x" * path.stat().st_size)
-    assert fetch_values(client, client.submit(job_path), tmp_path)[-1] == 108
+    run_id = client.read_json("submit", job_path, "--retry-timeout", 0)["run_id"]
+    assert fetch_values(client, run_id, tmp_path)[-1] == 108
 
 
 def test_edit_of_a_file_that_a_child_process_reopens_changes_no_run(start_cluster, tmp_path):
