@@ -50,6 +50,7 @@ Result<void> upload_missing_blobs(const ClusterClient& client, const std::string
                                   const std::map<std::string, LocalBlob>& blobs) {
   if (blobs.empty()) return {};
   std::vector<std::string> digests;
+  digests.reserve(blobs.size());
   for (const auto& [digest, blob] : blobs) digests.push_back(digest);
   const std::jthread renewal = start_upload_renewal(client, node_url, digests);
   Result<std::set<std::string>> missing_digests = renew_uploads(client, node_url, digests);

@@ -141,7 +141,7 @@ bool Run::prepare_bundle(DeferredCall& call) {
   const auto missing_digests = context_.runtime.get_environment().prepare_bundle(
       get_problem().model().bundle(),
       [&runtime = context_.runtime, request_call = call.make_requester()] {
-        runtime.process_event(request_call);
+        runtime.process_event(std::cref(request_call));
       });
   if (!missing_digests) return true;
   for (const Digest& digest : *missing_digests) {

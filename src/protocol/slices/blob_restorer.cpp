@@ -178,12 +178,6 @@ class BlobRestorer::Attempt {
     ScheduledTask task;
     task.run = run_;
     task.task = make_fine_task(slice_index, request_.start_state());
-    if (run_->get_job()->state_description().has_fingerprint()) {
-      // The expected digest tests the model better than its fingerprint does.
-      const auto job = std::make_shared<pb::Job>(*run_->get_job());
-      job->mutable_state_description()->mutable_fingerprint()->set_accepts_any_model(true);
-      task.job = job;
-    }
     task.is_stealable = false;
     task.is_repair = is_repair();
     task.handler = [this](const TaskOutcome&) {
