@@ -35,6 +35,7 @@ open ones.
 | [real-night-without-gangs](real-night-without-gangs.md) | What does a hop of the chain cost on 64 and 512 real machines? |
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
+| [checkpoints](checkpoints.md) | What must be saved for a run to resume from a saved slice, and for how long? |
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [retention-by-uptime](retention-by-uptime.md) | How does a result expire without any trusted wall clock? |
 | [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
