@@ -1,6 +1,7 @@
 # The third-party headers that most sources parse. Libraries reuse those of the target
 # library_headers, and tests those of test_headers. A source still includes what it uses, which
-# clang-tidy checks without these headers.
+# clang-tidy checks without these headers. A source with its own optimization level must set
+# SKIP_PRECOMPILE_HEADERS, or g++ 12 can crash.
 set(PARAREAL_COMMON_HEADERS
     <algorithm> <array> <chrono> <cmath> <deque> <filesystem> <functional> <map> <memory> <numeric>
     <optional> <random> <ranges> <set> <span> <string> <unordered_map> <variant> <vector>

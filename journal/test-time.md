@@ -68,5 +68,6 @@ not timed apart; on six protocol sources, fmt alone had saved 22 to 31% and both
 - A precompiled header is not reproducible, and ccache hashes it. Two checkouts therefore share no objects unless they share that file.
   Worse, ccache 4.7 keys a header's recompilation by its previous output, and returned a stale one after a change of `wire.proto`.
   The build no longer uses ccache by itself.
+- g++ 12 crashed on the `-O3` sources of a sanitized build, whose header had `-O1`. Those sources use no precompiled header.
 - `-Og` for development builds saved only 14 to 28% on three sources.
 - mold ran away with over 90 GB in one link, so the default linker stays.

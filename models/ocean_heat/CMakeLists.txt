@@ -5,7 +5,8 @@ parareal_add_component(ocean_heat DEPENDS parareal_common TEST_DEPENDS parareal_
 set_source_files_properties(basin/block_layout.cpp support/distance_transform.cpp
                             problem/generated_currents.cpp coarse/deep_levels.cpp
                             coarse/multirate_solver.cpp support/poisson_solver.cpp
-                            PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
+                            PROPERTIES SKIP_PRECOMPILE_HEADERS ON
+                                       COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
 
 # The kernels are one source, compiled once per instruction set into a namespace of that name.
 foreach(instruction_set IN ITEMS sse2 avx2 avx512f)
