@@ -178,7 +178,7 @@ void Slice::advance() {
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
-    successor_link_.advance(output);
+    successor_link_.advance(output, is_saved());
     if (is_needed || log_.has_final_input()) predecessor_link_.advance(is_repair);
     if (output.certificate) {
       save();

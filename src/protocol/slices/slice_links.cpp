@@ -107,7 +107,7 @@ void SuccessorLink::handle_pull(const pb::SlicePull& pull) {
   acknowledged_state_count_ = pull.segment_state_count();
 }
 
-void SuccessorLink::advance(const SliceOutput& output) {
+void SuccessorLink::advance(const SliceOutput& output, bool is_saved) {
   const std::vector<pb::SliceMessage>& messages = output.messages;
   const std::vector<pb::SliceMessage>& states = output.segment_states;
   const int successor_index = log_.get_stored().slice_index() + 1;
@@ -141,7 +141,7 @@ void SuccessorLink::advance(const SliceOutput& output) {
   pb::Envelope message = run_.make_envelope(successor_index);
   pb::SlicePush& push = *message.mutable_slice_push();
   push.set_first_index(sent_count_);
-  push.set_is_first_recipient(peer_count_ == 1 && !run_.is_slice_saved(successor_index - 1));
+  push.set_is_first_recipient(peer_count_ == 1 && !is_saved);
   CHECK(sent_count_ <= messages.size(), "run_id={} has sent_count={} of {} messages", run_.get_id(),
         sent_count_, messages.size());
   push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());

@@ -74,7 +74,8 @@ class SuccessorLink {
 
   void handle_pull(const pb::SlicePull& pull);
   // Sends new messages, and repeats unacknowledged ones. Announces those that a new input causes.
-  void advance(const SliceOutput& output);
+  // The slice can know that it `is_saved` although no majority confirms the run's progress.
+  void advance(const SliceOutput& output, bool is_saved);
 
  private:
   NodeContext& context_;
