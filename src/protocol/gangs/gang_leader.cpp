@@ -249,7 +249,10 @@ void GangLeader::maintain_sweeps() {
   });
   const auto is_stored = [&](const pb::Blob& blob) { return blobs.contains(blob.digest()); };
   const auto is_obsolete = [&](const SweepQueue::Sweep& sweep) {
-    return runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
+    // The owner has solved the task elsewhere. A replay would repeat its request.
+    const bool is_superseded = run_->is_slice_saved(sweep.task.slice_index()) &&
+                               runtime.has_elapsed(sweep.used_at, kCallTimeout);
+    return is_superseded || runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
            (sweep.finished_step_count > 0 && !is_stored(sweep.state)) ||
            !std::ranges::all_of(sweep.results, [&](const pb::TaskRecord& record) {
              return std::ranges::all_of(record.result().outputs(), is_stored);
