@@ -15,3 +15,9 @@ target_link_libraries(gang_benchmark PRIVATE parareal_daemon parareal_standard_c
 target_compile_definitions(gang_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>"
                            OCEAN_HEAT_PATH="$<TARGET_FILE:ocean_heat_plugin>")
 add_dependencies(gang_benchmark parareald ocean_heat_plugin)
+
+add_executable(host_benchmark host_benchmark_main.cpp)
+target_link_libraries(host_benchmark PRIVATE parareal_worker parareal_bundle_packing)
+target_compile_definitions(host_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>"
+                           UNEVEN_PATH="$<TARGET_FILE:uneven_model>")
+add_dependencies(host_benchmark uneven_model)

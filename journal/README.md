@@ -69,6 +69,7 @@ open ones.
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [study-timings](study-timings.md) | How long do a study's steps take through each client? |
+| [model-host](model-host.md) | Where does a model's code run, what does that cost, and which of its failures count? |
 | [own-models](own-models.md) | How do models get several variables, and run in Python? |
 | [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |

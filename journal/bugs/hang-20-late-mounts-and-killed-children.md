@@ -42,3 +42,5 @@ exceeds its forcing, and the second like an edit; both should fail at once.
 A refusal is local only if it names a missing file or is a Python constructor's exception
 (`test_refusal_that_names_no_missing_file_fails_the_run_after_a_restart`). The cost: as in 8fb0f03, a late mount fails the run of a compiled
 plug-in whose message lacks `strerror(ENOENT)`.
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

@@ -10,3 +10,5 @@ against 4 of 9 before failed solves were repeated in a new worker. That repetiti
 **Open.** The creation needs its own timeout. That was not attempted.
 
 **Test.** The expected failure is `tests/known_issues/test_slow_creation.py`.
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

@@ -14,3 +14,5 @@ systemd can remove it at a logout, and solves would then share their scratch fil
 another PID namespace, which works with a long `TMPDIR` today. Neither was tried.
 
 **Tests.** `tests/models/test_model_temporary_directory.py`, and `tests/known_issues/test_model_sockets.py` for 45 characters.
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

@@ -26,3 +26,5 @@ give the key. The rest needs a sandbox, certificates per node and user accounts.
 [rotate the credentials](../../docs/operations.md#rotating-credentials) after a removal, as the removal's instructions now say.
 
 **Tests.** `tests/models/test_worker_credentials.py` covers the first row. `test_model_cannot_read_cluster_key` is expected to fail.
+
+**The model's part was ended** by [the sandbox](../model-host.md).

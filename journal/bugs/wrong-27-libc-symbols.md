@@ -86,3 +86,5 @@ The handler is removed. Such a reference now has these rules:
 - A library linked with `-nostartfiles` or `-init` that the model opens itself is rebound only when another library is initialized.
 
 **Tests.** `tests/models/test_plugin_symbols.py`, `test_run_continues_with_plugin_that_new_jobs_cannot_use`, and `tests/known_issues/test_plugin_initializers.py` for each open form.
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

@@ -38,3 +38,5 @@ a rename by the model is safe.
 
 **Tests.** `tests/models/test_slow_cache_writers.py`, and `tests/known_issues/test_incomplete_caches.py` for the open part.
 `tests/known_issues/test_delayed_submissions.py` shows both delays of a submission.
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

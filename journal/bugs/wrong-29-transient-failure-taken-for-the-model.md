@@ -38,3 +38,5 @@ Models that fail deterministically wait for more worker starts. These are single
 | A lasting fault in `run --in-process` | The ABI does not require a plug-in to support a second instance in its process. |
 | A lasting fault that gives a screening non-finite outputs with status 0 | A diverging coarse solver would cost a worker's start per slice. |
 | At submission: a lasting fault of only `estimate_coarse`, or one failed solve from the state samples | Valid models fail both calls, so each of their validations would run twice. The first changes the scheme and `problem_sha256`. The second fails the run only if the initial state's file changes. |
+
+**Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.

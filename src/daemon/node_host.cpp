@@ -209,6 +209,10 @@ std::optional<std::vector<Digest>> NodeHost::prepare_bundle(
   return std::move(outcome.missing_digests);
 }
 
+void NodeHost::cancel_model_preparation(const pb::Problem& problem) {
+  services_.worker_pool.cancel_preparations(problem);
+}
+
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;

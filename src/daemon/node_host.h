@@ -85,6 +85,7 @@ class NodeHost final : private Environment {
   std::optional<std::vector<Digest>> prepare_bundle(
       const pb::ModelBundle& bundle, const std::function<void()>& handle_change) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
+  void cancel_model_preparation(const pb::Problem& problem) override;
   void start_task(TaskId task_id, const std::string& run_id,
                   const std::shared_ptr<const pb::Job>& job, const pb::Task& task) override;
   void suspend_task(TaskId task_id) override;

@@ -314,6 +314,7 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
 
 Result<void> GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  model.set_has_artificial_cost(meter_.has_artificial_cost());
   SessionPacket event;
   event.message.mutable_model_ready();
   send_packet(session_socket_.get(), event);

@@ -21,6 +21,7 @@ class TaskMeter {
 
   explicit TaskMeter(pb::GangMemberSettings settings) : settings_(std::move(settings)) {}
 
+  bool has_artificial_cost() const { return settings_.step_cost_s() > 0; }
   void start_task();
   pb::TileMeasurement get_measurement() const;
   pb::TileMeasurement finish_task();

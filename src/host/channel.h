@@ -1,8 +1,9 @@
 // The connection between the service and a host process. python_adapter.py implements it too.
 //
-// Invariants: the two sides alternate strictly. The service sends a call, answers the host's
-// callbacks one at a time, and then gets the call's kReturn. Only the side that has received the
-// last message uses the shared buffers. The service trusts nothing that the host sends or shares.
+// Invariants: the service sends a call, answers the host's callbacks in order, and then gets the
+// call's kReturn. It uses the transfer buffer only for the callback that it is answering, and the
+// host uses that buffer only when all callbacks with data have been answered. The service trusts
+// nothing that the host sends or shares.
 //
 // The host executable is compiled from this file, so it uses only the standard library.
 #pragma once
@@ -53,7 +54,8 @@ enum class MessageKind : int64_t {
   kRestrictState = 16,
   kProlongState = 17,
   kDescribeFields = 18,
-  // layout_id, member_index, the tiles; step_time_s, exchange_latency_s, byte_time_s -> ; work.
+  // layout_id, member_index, has_artificial_cost, the tiles; step_time_s, exchange_latency_s,
+  // byte_time_s -> ; work.
   kAdvanceTile = 19,
   kEstimateCoarse = 20,  // -> ; work, defect.
 

@@ -219,7 +219,8 @@ int32_t HostedInstance::describe_fields(PararealFieldCallback callback, void* co
 int32_t HostedInstance::advance_tile(const PararealGang& gang, Steps steps, double* tile_state,
                                      double* work) {
   Message call = make_call(MessageKind::kAdvanceTile, steps);
-  call.integers.insert(call.integers.end(), {gang.layout_id, gang.member_index});
+  call.integers.insert(call.integers.end(),
+                       {gang.layout_id, gang.member_index, has_artificial_cost_});
   encode_tiles(std::span(gang.tiles, gang.member_count), call.integers);
   call.numbers = {gang.step_time_s, gang.exchange_latency_s, gang.byte_time_s};
   const int64_t value_count = get_tile_value_count(info_.tiling, gang.tiles[gang.member_index]);

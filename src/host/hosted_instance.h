@@ -44,6 +44,7 @@ class HostedInstance final : public ProxyInstance {
   Error describe_failure(std::string_view function_name, int32_t status) const override;
   bool has_ended() const override { return process_->has_ended(); }
   Result<void> check_files() const override { return image_.check_files(); }
+  void set_has_artificial_cost(bool has_cost) override { has_artificial_cost_ = has_cost; }
 
  private:
   // Returns the answer to a callback, or nothing if it is invalid during the call.
@@ -63,6 +64,7 @@ class HostedInstance final : public ProxyInstance {
   const ModelImage& image_;
   const std::unique_ptr<HostProcess> process_;
   GangRelay gang_relay_;
+  bool has_artificial_cost_ = false;
   PararealConfig config_{};  // Only read_input and input_store stay valid.
   Message reply_;            // The kReturn of the last call.
   PararealModelInfo info_{};

@@ -16,6 +16,7 @@ from support.harness import (
     assert_within_bounds,
     compute_digests,
 )
+from support.isolation import DEFAULT_ISOLATION_ENVIRONMENT
 
 CERTIFIED_EXAMPLES = ["cooling", "soil_heat", "aquifer"]
 
@@ -134,7 +135,10 @@ def test_tutorial_works_as_written(prefix, tmp_path, page, name):
         if language == "toml":
             (tmp_path / f"{name}.toml").write_text(content)
     script = "".join(content for language, content in blocks if language == "sh")
-    environment = {"PREFIX": str(prefix), "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}"}
+    environment = DEFAULT_ISOLATION_ENVIRONMENT | {
+        "PREFIX": str(prefix),
+        "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
+    }
     subprocess.run(
         ["sh", "-ec", script], cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_S
     )

@@ -4,7 +4,7 @@ import subprocess
 
 import netCDF4
 import pytest
-from support.harness import Client, read_state, wait_until, write_job
+from support.harness import Client, is_process_running, read_state, wait_until, write_job
 from support.model_builders import (
     C_NODE_HEADER,
     SLAB_JOB,
@@ -162,7 +162,32 @@ def test_unix_socket_fits_under_any_tmpdir(client, model_directory, job_path, tm
     write_slab_python_model(model_directory, init_body=init_body)
     client.environment["TMPDIR"] = tmp_path / ("x" * 120)
     client.environment["TMPDIR"].mkdir()
-    client.run("run", job_path, "--nodes", 2)
+    client.run("run", job_path, "--nodes", 2, cwd=tmp_path)
+
+
+def test_cancellation_kills_a_hung_constructor(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    # The first constructor is that of the validation. Only the second one hangs.
+    header = f"""
+import fcntl
+
+def hang_once_with_lock():
+    with open("{tmp_path}/lock", "a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not (marker_path := pathlib.Path("{tmp_path}/validated")).exists():
+            marker_path.touch()
+        elif not any(marker_path.parent.glob("*.pid")):
+            marker_path.with_name(f"{{os.getpid()}}.pid").touch()
+            time.sleep(1000)
+"""
+    write_slab_python_model(model_directory, init_body="hang_once_with_lock()", header=header)
+    cluster = start_cluster(2, environment=model_environment)
+    run_id = cluster.submit_by_http(SLAB_JOB)
+    pid = int(wait_until(lambda: next(tmp_path.glob("*.pid"), None)).stem)
+    cluster.run("cancel", run_id)
+    wait_until(lambda: not is_process_running(pid), 5)
+    assert cluster.post_job(SLAB_JOB, timeout_s=15).status == 200
 
 
 def test_slow_solver_delays_no_submission(start_cluster, model_environment, model_directory):

@@ -169,22 +169,31 @@ def test_preemption_stops_and_resumes_every_rank(start_cluster, environment, tmp
     cluster.run("wait", low_run_id, urgent_run_id)
 
 
+def find_sandboxed_ranks(cluster, other_pids):
+    pids = []
+    for pid in (pid for node in cluster.nodes for pid in list_descendant_ids(node["pid"])):
+        with contextlib.suppress(OSError):
+            is_rank = Path(f"/proc/{pid}/comm").read_text() == "solver\n"
+            if is_rank and len(list(Path(f"/proc/{pid}/cwd").glob("[0-9]*"))) == 2:
+                pids += [pid] * (pid not in other_pids)
+    return pids if len(pids) >= 2 else []
+
+
+def end_sandboxed_solves(cluster, run_id, other_pids):
+    """Returns whether the run is complete. Its repeated sample has further sandboxes."""
+    for pid in find_sandboxed_ranks(cluster, other_pids):
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{pid}/cwd/end").touch()
+    return cluster.get_status(run_id).get("state") == "complete"
+
+
 def start_sandboxed_ranks(cluster, directory, other_pids=(), **keys):
     """As start_ranks. A rank's directory is the sandbox's own, which is /proc/PID/cwd here."""
     model = {"name": "ranks", "directory": "/tmp"}
-    keys |= {"steps": 1 + len(other_pids), "slices": 1, "slots_per_solve": 2, "model": model}
+    keys |= {"slices": 1, "slots_per_solve": 2, "model": model}
     run_id = cluster.submit(write_job(directory / "job.toml", **keys))
 
-    def find_ranks():
-        pids = []
-        for pid in (pid for node in cluster.nodes for pid in list_descendant_ids(node["pid"])):
-            with contextlib.suppress(OSError):
-                is_rank = Path(f"/proc/{pid}/comm").read_text() == "solver\n"
-                if is_rank and len(list(Path(f"/proc/{pid}/cwd").glob("[0-9]*"))) == 2:
-                    pids += [pid] * (pid not in other_pids)
-        return len(pids) == 2 and pids
-
-    return run_id, wait_until(find_ranks)
+    return run_id, wait_until(lambda: find_sandboxed_ranks(cluster, other_pids))
 
 
 @requires_namespaces
@@ -193,14 +202,15 @@ def test_preemption_cancellation_and_node_loss_reach_sandboxed_ranks(
 ):
     cluster = start_cluster(1, "--solve-slots", 2, environment=environment | ISOLATED_ENVIRONMENT)
     cluster.start_nodes("--nodes", 2)
-    _, low_pids = start_sandboxed_ranks(cluster, tmp_path, priority="low")
+    _, low_pids = start_sandboxed_ranks(cluster, tmp_path, steps=1, priority="low")
     assert [os.sched_getaffinity(pid) for pid in low_pids] == [os.sched_getaffinity(0)] * 2
-    for ending in ("completion", "cancellation", "node loss"):
-        run_id, pids = start_sandboxed_ranks(cluster, tmp_path, low_pids, priority="urgent")
+    for step_count, ending in enumerate(["completion", "cancellation", "node loss"], 2):
+        run_id, pids = start_sandboxed_ranks(
+            cluster, tmp_path, low_pids, steps=step_count, priority="urgent"
+        )
         wait_until(lambda: all(map(is_stopped, low_pids)))
         if ending == "completion":
-            Path(f"/proc/{pids[0]}/cwd/end").touch()
-            cluster.run("wait", run_id)
+            wait_until(lambda run_id=run_id: end_sandboxed_solves(cluster, run_id, low_pids))
         elif ending == "cancellation":
             cluster.run("cancel", run_id)
         else:

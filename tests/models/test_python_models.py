@@ -11,6 +11,7 @@ import numpy as np
 import parareal
 import pytest
 from support.harness import BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, Client, format_toml
+from support.isolation import DEFAULT_ISOLATION_ENVIRONMENT
 
 ESTUARY_DIRECTORY = REPOSITORY / "models/estuary"
 ESTUARY_JOB = ESTUARY_DIRECTORY / "estuary.toml"
@@ -117,7 +118,7 @@ def test_tutorial_works_as_written(tmp_path):
     blocks = dict(re.findall(r"```(\w+)\n(.*?)```", text, re.DOTALL))
     (tmp_path / "decay.model.py").write_text(blocks["python"])
     (tmp_path / "decay.toml").write_text(blocks["toml"])
-    environment = {
+    environment = DEFAULT_ISOLATION_ENVIRONMENT | {
         "PARAREAL_PYTHON": sys.executable,
         "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
     }

@@ -273,8 +273,10 @@ def test_host_without_namespaces_needs_an_explicit_choice(
     compile_slab_plugin(model_directory)
     job_path = make_job(**SLAB_JOB)
     for command in (["serial", "--step", 1], ["model", "check"], ["run", "--nodes", 2]):
-        process = client.run(*command, job_path, exit_code=2)
+        process = client.run(*command, job_path, exit_code=2, cwd=tmp_path)
         assert "no user namespaces" in process.stderr
         assert "--no-isolation" in process.stderr
-        client.run(*command, job_path, "--no-isolation")
-    client.run("run", make_job(), "--nodes", 2)  # The built-in model needs no sandbox.
+        client.run(*command, job_path, "--no-isolation", cwd=tmp_path)
+    client.run(
+        "run", make_job(), "--nodes", 2, cwd=tmp_path
+    )  # The built-in model needs no sandbox.

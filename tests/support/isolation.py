@@ -18,8 +18,8 @@ def find_namespace_error():
 
 
 NAMESPACE_ERROR = find_namespace_error()
-if NAMESPACE_ERROR is not None:
-    os.environ.update(UNISOLATED_ENVIRONMENT)
+DEFAULT_ISOLATION_ENVIRONMENT = {} if NAMESPACE_ERROR is None else UNISOLATED_ENVIRONMENT
+os.environ.update(DEFAULT_ISOLATION_ENVIRONMENT)
 
 requires_namespaces = pytest.mark.skipif(
     NAMESPACE_ERROR is not None, reason=f"this host has no sandbox: {NAMESPACE_ERROR}"

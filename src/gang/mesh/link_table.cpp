@@ -237,7 +237,7 @@ Result<ReceivedFrame> LinkTable::receive_frame(PeerId peer_id, const FrameTag& t
     const std::shared_ptr<ByteChannel> channel = peer.link.get_channel();
     if (channel && peer.frames.empty() && std::exchange(should_spin, false)) {
       lock.unlock();
-      spinner_.spin_for_input(*channel);
+      spinner_.spin_for_input([&] { return channel->has_input(); });
       continue;
     }
     const Result<bool> has_frame = read_until_frame(peer_id, peer, tag);

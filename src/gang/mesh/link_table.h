@@ -6,7 +6,7 @@
 #include <map>
 #include <mutex>
 
-#include "gang/mesh/input_spinner.h"
+#include "common/input_spinner.h"
 #include "gang/mesh/link_acceptor.h"
 
 namespace parareal {

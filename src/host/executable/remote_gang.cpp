@@ -1,5 +1,7 @@
 #include "host/executable/remote_gang.h"
 
+#include <sched.h>
+
 #include <cstring>
 
 #include "host/tile_encoding.h"
@@ -58,9 +60,11 @@ RemoteGang& get_gang(void* host) { return *static_cast<RemoteGang*>(host); }
 const PararealGang* RemoteGang::begin_call(const Message& call) {
   const int64_t layout_id = call.get_integer(kCallIntegerCount);
   if (layout_id != interface_.layout_id) {
-    tiles_ = decode_tiles(call.get_integers_from(kCallIntegerCount + 2));
+    tiles_ = decode_tiles(call.get_integers_from(kCallIntegerCount + 3));
     regions_.clear();
   }
+  has_artificial_cost_ = call.get_integer(kCallIntegerCount + 2) != 0;
+  ServiceLink().reset_posted_status();
   interface_ = {
       .host = this,
       .layout_id = layout_id,
@@ -71,8 +75,12 @@ const PararealGang* RemoteGang::begin_call(const Message& call) {
       .exchange_latency_s = call.get_number(1),
       .byte_time_s = call.get_number(2),
       .report_work =
-          [](void*, double work) {
-            return exchange_data({MessageKind::kReportWork, {}, {work}}, nullptr, nullptr, 0);
+          [](void* host, double work) {
+            const Message request{MessageKind::kReportWork, {}, {work}};
+            const ServiceLink link;
+            return get_gang(host).has_artificial_cost_
+                       ? link.exchange_messages(request).get_int32(0)
+                       : link.post_message(request);
           },
       .start_halo_exchange =
           [](void* host, const PararealHalo* halo) {
@@ -132,7 +140,9 @@ int32_t RemoteGang::start_halo_exchange(const PararealHalo& halo) {
     copy_region(region, {halo.outer_count, halo.inner_count}, halo.values, get_bounds(halo), buffer,
                 region);
   });
-  return link.exchange_messages(request).get_int32(0);
+  const int32_t status = link.post_message(request);
+  sched_yield();  // On a single core, the halo must leave before the model computes on.
+  return status;
 }
 
 int32_t RemoteGang::finish_halo_exchange(const PararealHalo& halo) {
@@ -140,8 +150,10 @@ int32_t RemoteGang::finish_halo_exchange(const PararealHalo& halo) {
   const HaloRegions& regions = get_regions(link, halo);
   const Message request =
       describe_halo(MessageKind::kFinishHaloExchange, halo, regions.received_sources);
-  if (const int32_t status = link.exchange_messages(request).get_int32(0); status != 0)
-    return status;
+  link.post_message(request);
+  // The CPU time of a spin would count toward the artificial cost.
+  const int32_t status = link.wait_for_status(/*may_spin=*/!has_artificial_cost_);
+  if (status != 0) return status;
   visit_packed_regions(link, request, [&](size_t index, const double* buffer) {
     const PararealTile& region = regions.received[index];
     if (halo.values == nullptr) return halo.unpack_region(halo.context, &region, buffer);

@@ -11,7 +11,7 @@
 
 namespace parareal::host {
 
-// It packs all regions of a halo at once, so that each of its functions takes one round trip.
+// It packs all regions of a halo at once, so that each of its functions takes one message.
 class RemoteGang {
  public:
   // `call` is a kAdvanceTile. The result is valid until the next such call.
@@ -25,6 +25,7 @@ class RemoteGang {
   int32_t poll_halo_exchange(const PararealHalo& halo, int32_t* has_arrived);
 
   PararealGang interface_{};
+  bool has_artificial_cost_ = true;
   std::vector<PararealTile> tiles_;
   std::map<std::vector<int64_t>, HaloRegions> regions_;  // Of the current layout.
 };

@@ -95,6 +95,8 @@ class Environment {
   //
   // A hint that tasks of `job` will follow. Its input blobs are in the store.
   virtual void prepare_model(const std::shared_ptr<const pb::Job>& job) = 0;
+  // Withdraws that hint, because the run has ended.
+  virtual void cancel_model_preparation(const pb::Problem& /*problem*/) {}
   // Starts at once, in a worker of its own. The inputs of the task and of the job are in the store
   // and are verified before use. Ends with Node::handle_task_finished or handle_task_failed.
   virtual void start_task(TaskId task_id, const std::string& run_id,

@@ -24,6 +24,9 @@ void SliceHost::handle_tick() {
   std::erase_if(slices_, [&](const auto& entry) {
     if (!entry.second->has_expired()) return false;
     context_.metadata.erase(get_slice_log_key(entry.first.first, entry.first.second));
+    const std::shared_ptr<Run> run = runs_.get_run(entry.first.first);
+    if (run->has_definition() && context_.catalog.has_ended(run->get_id()))
+      context_.runtime.get_environment().cancel_model_preparation(run->get_problem());
     return true;
   });
   const uint64_t version = context_.get_routing_version();

@@ -94,6 +94,10 @@ class ModelInstance {
   Result<void> check_results();
   // Whether a plug-in's process has ended, so that all calls fail.
   bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }
+  // Whether time can elapse in the report_work of later gangs. The default is false.
+  void set_has_artificial_cost(bool has_cost) {
+    if (proxy_instance_) proxy_instance_->set_has_artificial_cost(has_cost);
+  }
 
   // Whether a function of the model has ever returned a failure status.
   bool has_failed_call() const { return has_failed_call_; }

@@ -22,6 +22,8 @@ class ProxyInstance {
   virtual bool has_ended() const = 0;
   // Fails if the model's files may have changed since its process started.
   virtual Result<void> check_files() const = 0;
+  // Without it, the model need not wait for PararealGang::report_work.
+  virtual void set_has_artificial_cost(bool has_cost) = 0;
 };
 
 class ModelProxy : public PararealModel {

@@ -98,6 +98,14 @@ void WorkerPool::request_input(const Digest& digest) {
   fetch_input_(digest);
 }
 
+void WorkerPool::cancel_preparations(const pb::Problem& problem) {
+  for (const Entry& entry : entries_) {
+    if (entry.idle_since_time && entry.worker->is_creating_model() &&
+        entry.reuse_key == compute_reuse_key(problem))
+      entry.worker->terminate();
+  }
+}
+
 void WorkerPool::provide_input(const BlobHandle& blob) {
   for (const Entry& entry : entries_) entry.worker->provide_input(store_, blob);
 }

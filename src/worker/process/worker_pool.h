@@ -54,6 +54,8 @@ class WorkerPool {
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
   // After a failure whose cause may affect them too, such as the kill of their child processes.
   void end_idle_workers(const pb::Problem& problem);
+  // Ends only those that are still creating their model.
+  void cancel_preparations(const pb::Problem& problem);
 
   // `fetch_input` gets each input that a worker waits for and that the store lacks, at least once
   // per heartbeat interval.

@@ -61,6 +61,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   const BlobHandle& get_provided_input() const { return provided_input_; }
 
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
+  bool is_creating_model() const { return creation_callback_ != nullptr; }
   // As of the last response, when no input was mapped; 0 before the first.
   int64_t get_resident_size_bytes() const { return resident_size_bytes_; }
 

@@ -2,16 +2,15 @@
 #pragma once
 
 #include <chrono>
-
-#include "gang/mesh/byte_channel.h"
+#include <functional>
 
 namespace parareal {
 
 class InputSpinner {
  public:
-  // Returns once `channel` has input, or after a millisecond. Returns at once while other threads
+  // Returns once `has_input` is true, or after a millisecond. Returns at once while other threads
   // compete for the core.
-  void spin_for_input(const ByteChannel& channel);
+  void spin_for_input(const std::function<bool()>& has_input);
 
  private:
   std::chrono::steady_clock::time_point resume_time_;

@@ -1,4 +1,4 @@
-#include "gang/mesh/input_spinner.h"
+#include "common/input_spinner.h"
 
 #include <thread>
 
@@ -13,10 +13,10 @@ constexpr int kBackoffFactor = 10;
 
 }  // namespace
 
-void InputSpinner::spin_for_input(const ByteChannel& channel) {
+void InputSpinner::spin_for_input(const std::function<bool()>& has_input) {
   auto time = std::chrono::steady_clock::now();
   const auto end_time = time + kSpinTimeout;
-  while (time >= resume_time_ && time < end_time && !channel.has_input()) {
+  while (time >= resume_time_ && time < end_time && !has_input()) {
     std::this_thread::yield();
     const auto duration = std::chrono::steady_clock::now() - time;
     time += duration;
