@@ -21,6 +21,12 @@ fs::path get_path_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
+// Without the file, a TreeVerifier hashes the layer.
+Digest read_signature(const CachedLayer& layer) {
+  const Result<std::string> signature = read_file(layer.get_signature_path(), kDigestSizeBytes);
+  return signature ? *signature : Digest();
+}
+
 }  // namespace
 
 struct UnpackedBundle::State {
@@ -29,7 +35,10 @@ struct UnpackedBundle::State {
   const CachedLayer environment_layer;
   const fs::path model_directory = model_layer.get_files_directory();
   const fs::path environment_directory = environment_layer.get_files_directory();
-  TreeVerifier model_verifier{bundle.model_layer, model_directory, TreeScope::kUnpackedLayer};
+  TreeVerifier model_verifier{bundle.model_layer, model_directory, TreeScope::kUnpackedLayer,
+                              read_signature(model_layer)};
+  TreeVerifier environment_verifier{bundle.environment_layer, environment_directory,
+                                    TreeScope::kUnpackedLayer, read_signature(environment_layer)};
   TreeVerifier installation_verifier{bundle.environment_layer, "/", TreeScope::kInstalledFiles};
 };
 
@@ -48,6 +57,11 @@ const fs::path& UnpackedBundle::get_model_directory() const { return state_->mod
 Result<void> UnpackedBundle::verify_unisolated_files() const {
   RETURN_IF_ERROR(state_->model_verifier.verify());
   return state_->installation_verifier.verify();
+}
+
+Result<void> UnpackedBundle::verify_unpacked_files() const {
+  RETURN_IF_ERROR(state_->model_verifier.verify());
+  return state_->environment_verifier.verify();
 }
 
 BundleCache::BundleCache(const fs::path& directory, int64_t max_size_bytes)
@@ -116,7 +130,8 @@ Result<void> BundleCache::create_layer(const CachedLayer& layer, const Manifest&
     fs::remove_all(root, ignored_error);
     return result;
   }
-  record_signature(layer, compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer));
+  RETURN_IF_ERROR(
+      record_signature(layer, compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer)));
   return replace_file(layer.get_manifest_path(), encoding, Durability::kUntilReboot);
 }
 
@@ -129,14 +144,16 @@ Result<void> BundleCache::verify_layer(const CachedLayer& layer, const Manifest&
   const Digest signature = compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer);
   if (const std::lock_guard lock(mutex_); verified_signatures_[root] == signature) return {};
   RETURN_IF_ERROR(verify_tree(manifest, root, TreeScope::kUnpackedLayer));
-  record_signature(layer, signature);
-  return {};
+  return record_signature(layer, signature);
 }
 
-void BundleCache::record_signature(const CachedLayer& layer, const Digest& signature) {
+Result<void> BundleCache::record_signature(const CachedLayer& layer, const Digest& signature) {
+  if (read_signature(layer) != signature)
+    RETURN_IF_ERROR(replace_file(layer.get_signature_path(), signature, Durability::kUntilReboot));
   const std::lock_guard lock(mutex_);
   if (verified_signatures_.size() >= kMaxSignatureCount) verified_signatures_.clear();
   verified_signatures_[layer.get_files_directory()] = signature;
+  return {};
 }
 
 Result<fs::path> get_user_cache_directory() {

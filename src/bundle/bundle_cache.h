@@ -23,6 +23,8 @@ class UnpackedBundle {
   // files at the paths of the environment layer. After one success it only calls lstat(2), and
   // fails from the moment that any of them is written. Thread-safe.
   Result<void> verify_unisolated_files() const;
+  // Likewise for a model in a sandbox, which uses both unpacked layers.
+  Result<void> verify_unpacked_files() const;
 
  private:
   friend class BundleCache;
@@ -50,7 +52,7 @@ class BundleCache {
   Result<void> create_layer(const CachedLayer& layer, const Manifest& manifest,
                             const BundleBlobReader& read_blob);
   Result<void> verify_layer(const CachedLayer& layer, const Manifest& manifest);
-  void record_signature(const CachedLayer& layer, const Digest& signature);
+  Result<void> record_signature(const CachedLayer& layer, const Digest& signature);
 
   const std::filesystem::path layers_directory_;
   const int64_t max_size_bytes_;

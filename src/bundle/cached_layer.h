@@ -4,6 +4,7 @@
 //   creation.lock  Held exclusively to verify or to unpack the layer.
 //   size           The disk space of the layer, in bytes. Written before it is unpacked.
 //   files/         The entries.
+//   signature      That of files/ at its last verification.
 //   manifest       Written last.
 //
 // Invariants:
@@ -26,6 +27,7 @@ class CachedLayer {
 
   std::filesystem::path get_files_directory() const { return directory_ / "files"; }
   std::filesystem::path get_manifest_path() const { return directory_ / "manifest"; }
+  std::filesystem::path get_signature_path() const { return directory_ / "signature"; }
   // Blocks until no other thread or process holds the lock.
   Result<FileDescriptor> lock_creation() const;
   // False once any user has discarded the directory.

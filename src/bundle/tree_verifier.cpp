@@ -112,7 +112,7 @@ Result<void> TreeVerifier::verify() {
   const std::lock_guard lock(mutex_);
   const Digest signature = compute_tree_signature(manifest_, root_, scope_);
   if (signature == verified_signature_) return {};
-  RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_));
+  if (signature != known_signature_) RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_));
   if (!verified_signature_.empty()) {
     return make_error(ErrorCode::kDataLoss,
                       "a file of the model's bundle under {} was rewritten while it was in use",

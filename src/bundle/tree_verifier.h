@@ -25,18 +25,25 @@ Digest compute_tree_signature(const Manifest& manifest, const std::filesystem::p
 // Verifies a tree that other processes can modify. Thread-safe.
 class TreeVerifier {
  public:
-  // `manifest` outlives the verifier.
-  TreeVerifier(const Manifest& manifest, std::filesystem::path root, TreeScope scope)
-      : manifest_(manifest), root_(std::move(root)), scope_(scope) {}
+  // `manifest` outlives the verifier. `known_signature` is one with which the tree has passed
+  // verify_tree, possibly in another process.
+  TreeVerifier(const Manifest& manifest, std::filesystem::path root, TreeScope scope,
+               Digest known_signature = {})
+      : manifest_(manifest),
+        root_(std::move(root)),
+        scope_(scope),
+        known_signature_(std::move(known_signature)) {}
 
   // Succeeds if the tree has matched the manifest ever since the first successful call, which alone
-  // reads the files. A file that was modified and then restored fails too.
+  // reads the files, unless they have `known_signature`. A file that was modified and then restored
+  // fails too.
   Result<void> verify();
 
  private:
   const Manifest& manifest_;
   const std::filesystem::path root_;
   const TreeScope scope_;
+  const Digest known_signature_;
   std::mutex mutex_;
   Digest verified_signature_;
 };

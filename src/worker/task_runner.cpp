@@ -214,7 +214,9 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
   if (error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted) {
     store_.record_write_failure(task->job->problem().state_size_bytes());
   }
-  if (error.code == ErrorCode::kModelFailure) pool_.end_idle_workers(task->job->problem());
+  // Idle workers can share the cause, such as a damaged layer of the bundle.
+  if (error.code == ErrorCode::kModelFailure || error.code == ErrorCode::kDataLoss)
+    pool_.end_idle_workers(task->job->problem());
   if (task->worker) {
     task->worker->terminate();
     if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);

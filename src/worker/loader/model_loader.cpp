@@ -19,7 +19,7 @@ ModelImage make_model_image(const UnpackedBundle& bundle, pb::Isolation isolatio
                    .isolation = isolation};
   // The copy of `bundle` also keeps its layers in the cache.
   image.check_files = [bundle, isolation]() -> Result<void> {
-    if (isolation != pb::ISOLATION_NONE) return {};
+    if (isolation != pb::ISOLATION_NONE) return bundle.verify_unpacked_files();
     const Result<void> outcome = bundle.verify_unisolated_files();
     // Unlike a damaged blob, an installed file is not repaired, so the run must not wait for that.
     return outcome ? outcome : Error{ErrorCode::kModelFailure, outcome.error().message};

@@ -1,0 +1,81 @@
+"""A change to the unpacked files of a bundle in use never reaches a result."""
+
+import os
+import shutil
+
+import pytest
+from support.flux_model import fetch_values
+from support.harness import Client
+from support.isolation import requires_namespaces
+from support.model_builders import SLAB_JOB, compile_slab_plugin, declare_files
+
+pytestmark = requires_namespaces
+
+# Each step adds the number in the optional file `path`.
+FINE_BODY = """
+fputs("solving\\n", stderr);
+usleep(100000 * step_count);
+double flux = 0;
+FILE* file = fopen("{path}", "r");
+if (file && (fscanf(file, "%lf", &flux) != 1 || fclose(file) != 0)) return 1;
+state[0] += flux * step_count;
+"""
+JOB = SLAB_JOB | {"steps": 24, "slices": 12}
+
+
+@pytest.fixture
+def isolation():
+    return "namespace"
+
+
+@pytest.fixture
+def environment(model_environment, tmp_path):
+    return model_environment | {"PARAREAL_CACHE_DIRECTORY": tmp_path / "cache"}
+
+
+def write_model(model_directory, layer):
+    directory = model_directory if layer == "model" else model_directory.parent
+    (path := directory / "flux.txt").write_text("1")
+    declare_files(model_directory, paths=[path.name if layer == "model" else str(path)])
+    fine_body = FINE_BODY.format(path="/model/flux.txt" if layer == "model" else path)
+    compile_slab_plugin(model_directory, fine_body)
+
+
+def overwrite_flux(cache_directory):
+    """Keeps the file's size and modification time."""
+    (path,) = cache_directory.rglob("flux.txt")
+    status = path.stat()
+    path.chmod(0o600)
+    path.write_text("9")
+    path.chmod(status.st_mode)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def delete_cache(cache_directory):
+    shutil.rmtree(cache_directory.rename(cache_directory.with_name("deleted")))
+
+
+@pytest.mark.parametrize(
+    ("layer", "damage_cache"),
+    [("model", overwrite_flux), ("environment", overwrite_flux), ("model", delete_cache)],
+)
+def test_run_completes_with_the_files_of_its_bundle(
+    start_cluster, model_directory, environment, make_job, tmp_path, layer, damage_cache
+):
+    write_model(model_directory, layer)
+    cluster = start_cluster(3, "--heartbeat-interval-ms", 250, environment=environment)
+    run_id = cluster.submit(make_job(**JOB))
+    cluster.wait_for_slices(run_id, 1)
+    damage_cache(tmp_path / "cache")
+    assert fetch_values(cluster, run_id, tmp_path) == list(range(2, 25, 2))
+
+
+def test_local_command_writes_no_result(model_directory, environment, make_job, tmp_path):
+    write_model(model_directory, "model")
+    arguments = ("serial", make_job(**JOB), "--raw", tmp_path / "raw")
+    with Client(environment=environment).start(*arguments) as process:
+        assert "solving\n" in process.stderr
+        overwrite_flux(tmp_path / "cache")
+        assert "flux.txt" in process.stderr.read()
+    assert process.returncode == 1
+    assert not list(tmp_path.rglob("*.f64"))
