@@ -88,3 +88,7 @@ The handler is removed. Such a reference now has these rules:
 **Tests.** `tests/models/test_plugin_symbols.py`, `test_run_continues_with_plugin_that_new_jobs_cannot_use`, and `tests/known_issues/test_plugin_initializers.py` for each open form.
 
 **Ended** by bundles, [the host process and declared failures](../model-host.md), which replace the fixes and tests above.
+
+**A declared library.** The first check of bundles covered only the model layer. A library that `paths` declared by its absolute path, and that the model opened
+with `dlopen`, still read libc's `step` and gave 9.3e-268 instead of 7. Such libraries are now checked too. Those of installed Python packages are not: their
+authors, not the analyst, would have to rename the symbol.

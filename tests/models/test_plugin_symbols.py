@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from support.harness import Client, read_state
-from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin, declare_files
 
 # The name, the definitions of a C++ library, and the body of its get_value, which must return 7.
 CONFLICTS = {
@@ -122,3 +122,16 @@ def test_conflict_in_an_opened_library_is_refused(evaluate_in_plugin, model_dire
     symbol = 'dlsym(dlopen("$ORIGIN/slab.d/module.so", RTLD_NOW), "get_value")'
     message = evaluate_in_plugin("#include <dlfcn.h>", f"((double (*)(void)){symbol})()")
     assert "'step' of module.so" in message
+
+
+@pytest.mark.parametrize("declared_path", ["installed/module.so", "installed/", "link"])
+def test_conflict_in_a_library_with_a_declared_absolute_path_is_refused(
+    evaluate_in_plugin, model_directory, tmp_path, declared_path
+):
+    (path := tmp_path / "installed/module.so").parent.mkdir()
+    (tmp_path / "link").symlink_to(path.parent)
+    compile_library(path, "double step = 7; double get_value(void) { return step; }")
+    declare_files(model_directory, paths=[f"{tmp_path}/{declared_path}"])
+    symbol = f'dlsym(dlopen("{path}", RTLD_NOW), "get_value")'
+    message = evaluate_in_plugin("#include <dlfcn.h>", f"((double (*)(void)){symbol})()")
+    assert "'step' of module.so" in str(message)

@@ -19,6 +19,16 @@ bool is_program_or_library(const std::string& path, const LayerFile& file) {
           (path.ends_with(".so") || path.find(".so.") != std::string::npos));
 }
 
+// `path` is canonical.
+bool is_declared_path(const fs::path& path, const BundleConfig& config) {
+  return std::ranges::any_of(config.paths, [&](const std::string& text) {
+    std::error_code error;
+    const fs::path prefix = fs::canonical(text, error);
+    return text.starts_with('/') && !error &&
+           std::ranges::mismatch(prefix, path).in1 == prefix.end();
+  });
+}
+
 }  // namespace
 
 Result<void> LibraryCollector::add_host_libraries() {
@@ -72,7 +82,14 @@ Result<void> LibraryCollector::add_environment_libraries(const LayerTree& enviro
     if (is_program_or_library(path, file) && covered_paths_.insert(file.source_path).second)
       files.push_back({file.source_path, file.source_path});
   }
-  RETURN_IF_ERROR(add_closures(files));
+  const auto linked_files = add_closures(files);
+  RETURN_IF_ERROR(linked_files);
+  for (const auto& [file, dependencies, closure] : *linked_files) {
+    if (dependencies.interpreter.empty() && is_declared_path(file.source_path, source_.config) &&
+        !is_packaged_library(file)) {
+      RETURN_IF_ERROR(refuse_symbol_conflicts(file, closure.libraries, host_libraries_));
+    }
+  }
   return {};
 }
 

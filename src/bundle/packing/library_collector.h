@@ -19,6 +19,7 @@ class LibraryCollector {
   Result<void> add_model_libraries();
   // Covers the files that were added since the last call. A missing library is not an error here:
   // packages have optional modules, and modules that use a library which their loader has opened.
+  // Refuses a symbol conflict in a library that `paths` declares.
   Result<void> add_environment_libraries(const LayerTree& environment_layer);
 
  private:

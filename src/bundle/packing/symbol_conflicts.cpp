@@ -3,7 +3,6 @@
 #include "bundle/packing/elf_file.h"
 
 namespace parareal {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -19,8 +18,6 @@ bool is_packaged_library(const ResolvedFile& library) {
   }
   return false;
 }
-
-}  // namespace
 
 Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
                                      std::span<const ResolvedFile> dependencies,
