@@ -133,6 +133,7 @@ void BundleResolver::gather_blobs(const Resolution& resolution, const std::vecto
           return callback(Error{ErrorCode::kUnavailable, response.error_message()});
         if (response.missing_digests().empty()) return proceed();
         callback(make_error(ErrorCode::kInvalidArgument,
+                            "the model's files are needed, as from model.source of a job file: "
                             "model_bundle has a blob with sha256={}, which {}",
                             format_hex(response.missing_digests(0)), kMissingInputDescription));
       });

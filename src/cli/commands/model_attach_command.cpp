@@ -34,7 +34,8 @@ struct ModelAttachCommand {
     job.validating_cluster = &connection;
     std::vector<std::string> warnings;
     RETURN_IF_ERROR(read_model_source(document, /*job_directory=*/"", job));
-    RETURN_IF_ERROR(choose_model_bundle(document, /*earlier_job=*/std::nullopt, job, warnings));
+    RETURN_IF_ERROR(choose_model_bundle(/*given_document=*/document, document,
+                                        /*earlier_job=*/std::nullopt, job, warnings));
     print_warnings("run " + run->get_id(), warnings);
     document.erase("model");
 

@@ -92,6 +92,29 @@ Result<void> find_named_model(const std::string& name, json& document, LoadedJob
   return {};
 }
 
+// A restart file has only the digest of its bundle. A model of the same name supplies the blobs if
+// it has that digest. Otherwise a node must still have them.
+Result<void> find_restart_bundle(const LoadedJob& earlier_job, json& document, LoadedJob& job) {
+  const pb::ModelSpecification& model = earlier_job.get_problem().model();
+  const std::string digest = format_hex(model.bundle().digest());
+  json named_document;
+  LoadedJob named_job;
+  named_job.validating_cluster = job.validating_cluster;
+  std::vector<std::string> warnings;
+  if (find_named_model(model.name(), named_document, named_job, warnings) &&
+      named_document[kModelBundleKey].at("sha256") == digest) {
+    document[kModelBundleKey] = named_document[kModelBundleKey];
+    job.packed_bundle = named_job.packed_bundle;
+    job.validating_urls = named_job.validating_urls;
+  } else if (job.validating_cluster == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} holds no model, and the model directory has no {} with its bundle's "
+                      "sha256={}; give the model's files in model.source",
+                      earlier_job.source, model.name(), digest);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const PackedBundle>> pack_model(const fs::path& source,
@@ -124,8 +147,9 @@ Result<void> read_model_source(json& document, const fs::path& job_directory, Lo
   return use_source(job_directory / source, name, document, job);
 }
 
-Result<void> choose_model_bundle(json& document, const std::optional<LoadedJob>& earlier_job,
-                                 LoadedJob& job, std::vector<std::string>& warnings) {
+Result<void> choose_model_bundle(const json& given_document, json& document,
+                                 const std::optional<LoadedJob>& earlier_job, LoadedJob& job,
+                                 std::vector<std::string>& warnings) {
   const json name = document["model"].value("name", json(kBuiltInModelName));
   // parse_job and inherit_model refuse an invalid name.
   if (!name.is_string() || name == kBuiltInModelName ||
@@ -135,11 +159,14 @@ Result<void> choose_model_bundle(json& document, const std::optional<LoadedJob>&
   const pb::ModelBundle earlier_bundle =
       earlier_job ? earlier_job->get_problem().model().bundle() : pb::ModelBundle();
   const bool has_earlier_bundle = !earlier_bundle.digest().empty();
-  // A restart file names its bundle, whose blobs the cluster may no longer have.
   if (!document.contains(kModelBundleKey) &&
       !(earlier_job && has_earlier_bundle && earlier_job->part_source)) {
-    const Result<void> found = find_named_model(name, document, job, warnings);
-    if (!has_earlier_bundle) RETURN_IF_ERROR(found);
+    if (earlier_job && has_earlier_bundle && !given_document.at("model").contains("name")) {
+      RETURN_IF_ERROR(find_restart_bundle(*earlier_job, document, job));
+    } else {
+      const Result<void> found = find_named_model(name, document, job, warnings);
+      if (!has_earlier_bundle) RETURN_IF_ERROR(found);
+    }
   }
   if (has_earlier_bundle) document.emplace(kModelBundleKey, format_model_bundle(earlier_bundle));
   if (const json::json_pointer digest = json::json_pointer() / kModelBundleKey / "sha256";

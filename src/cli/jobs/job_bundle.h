@@ -15,8 +15,10 @@ Result<void> read_model_source(nlohmann::json& document, const std::filesystem::
                                LoadedJob& job);
 
 // Completes read_model_source. Without a source, a plug-in has the first of these: the bundle of
-// `earlier_job`; this host's model of its name; the registered one.
-Result<void> choose_model_bundle(nlohmann::json& document,
+// `earlier_job`; this host's model of its name; the registered one. The last two precede the bundle
+// of a restart file only if `given_document` has model.name: an inherited name selects no other
+// code.
+Result<void> choose_model_bundle(const nlohmann::json& given_document, nlohmann::json& document,
                                  const std::optional<LoadedJob>& earlier_job, LoadedJob& job,
                                  std::vector<std::string>& warnings);
 

@@ -73,7 +73,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
   std::vector<std::string> inherited_report;
   if (earlier_job) inherited_report = list_inherited_sections(*earlier_job);
   std::vector<std::string> bundle_warnings;
-  RETURN_IF_ERROR(choose_model_bundle(document, earlier_job, job, bundle_warnings));
+  RETURN_IF_ERROR(choose_model_bundle(given_document, document, earlier_job, job, bundle_warnings));
 
   RETURN_IF_ERROR(inherit_job(rules, *source, *std::move(continuation), document, job));
   Result<std::vector<std::string>> warnings =
