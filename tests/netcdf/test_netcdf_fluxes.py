@@ -67,6 +67,18 @@ def test_monthly_energies_are_divided_by_their_own_months(solver, has_bounds):
     assert read_advised_flux(solver, write_flux(solver, dataset), "2019-02-25", **keys) == 40
 
 
+def test_refusal_names_the_keys_of_monthly_sums_from_cdo(solver):
+    """Their bounds do not adjoin, so the records lie in mid-month without an interval."""
+    stamps = HOURS[0] + np.arange(120 * 24)
+    inputs = write_flux(solver, make_records(stamps, [40 * 3600] * len(stamps), **ENERGY))
+    run_cdo(solver, inputs, "monsum")
+    keys = {"period_s": "interval", "convention": "monthly-means"}
+    refusal = solver.read_refusal(inputs)
+    assert all(f'{key} = "{value}"' in refusal for key, value in keys.items()), refusal
+    inputs["surface_heat_flux"] |= keys
+    assert read_flux(solver, inputs, "2019-02-25")[0] == 40
+
+
 def test_running_totals_are_right_after_the_advised_difference(solver):
     dataset = make_records(
         HOURS[30:42], 20 * 3600 * np.arange(30, 42), GRIB_stepType="accum", **ERA5_FLUX

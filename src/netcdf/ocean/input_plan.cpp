@@ -49,11 +49,17 @@ InputError request_period(const InputOptions& options, std::span<const SelectedR
         options.make_choice("period_s", fmt::to_string(period_s),
                             fmt::format("a value is the energy of {:g} h", period_s / 3600)));
   }
+  std::string remedy =
+      "Any other period is valid too. Running totals must be differenced first (cdo deltat).";
+  if (interval_s == 0) {
+    remedy += R"( period_s = "interval" needs records that span an interval: for monthly sums, )"
+              R"(also set convention = "monthly-means".)";
+  }
   return {{ErrorCode::kInvalidArgument,
            "an energy in J/m^2 needs its accumulation time, which is not that of the time axis if "
            "a tool averaged or selected records"},
           choices,
-          "Any other period is valid too. Running totals must be differenced first (cdo deltat)."};
+          remedy};
 }
 
 class ConversionPlanner {
