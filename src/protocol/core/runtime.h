@@ -72,7 +72,7 @@ class Runtime {
 
   // Runs `handler` and then everything that it deferred.
   template <typename Handler>
-  void process_event(Handler handler) {
+  void process_event(Handler&& handler) {
     time_ = environment_.get_time();
     if (!is_stopped_) handler();
     while (!deferred_.empty() && !is_stopped_) {
