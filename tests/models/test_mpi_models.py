@@ -204,9 +204,9 @@ def test_preemption_cancellation_and_node_loss_reach_sandboxed_ranks(
     cluster.start_nodes("--nodes", 2)
     _, low_pids = start_sandboxed_ranks(cluster, tmp_path, steps=1, priority="low")
     assert [os.sched_getaffinity(pid) for pid in low_pids] == [os.sched_getaffinity(0)] * 2
-    for step_count, ending in enumerate(["completion", "cancellation", "node loss"], 2):
+    for ending in ("completion", "cancellation", "node loss"):
         run_id, pids = start_sandboxed_ranks(
-            cluster, tmp_path, low_pids, steps=step_count, priority="urgent"
+            cluster, tmp_path, low_pids, steps=2, priority="urgent"
         )
         wait_until(lambda: all(map(is_stopped, low_pids)))
         if ending == "completion":

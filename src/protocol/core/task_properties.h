@@ -12,7 +12,8 @@ inline std::string get_task_key(const pb::Task& task) { return task.SerializeAsS
 // Such a task takes milliseconds once its worker has created the model, so it needs no solve slot.
 inline bool is_arithmetic(const pb::Task& task) {
   return task.is_chain() && task.kind() != pb::TASK_KIND_COARSE &&
-         task.kind() != pb::TASK_KIND_REDUCED_STEP && task.kind() != pb::TASK_KIND_REDUCED_DEFECT;
+         task.kind() != pb::TASK_KIND_SAMPLE && task.kind() != pb::TASK_KIND_REDUCED_STEP &&
+         task.kind() != pb::TASK_KIND_REDUCED_DEFECT;
 }
 
 // 0 for the most urgent priority.

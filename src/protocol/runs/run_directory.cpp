@@ -88,7 +88,7 @@ void Run::record_task_time(const pb::Task& task, double work, Duration slot_time
       progress.set_first_solve_us(time_us);
     if (!is_split) progress.set_fastest_solve_us(time_us);
   }
-  if (is_arithmetic(task)) {
+  if (is_arithmetic(task) || task.kind() == pb::TASK_KIND_SAMPLE) {
     progress.set_startup_us(time_us);
   } else if (work >= 1) {  // The time of less work is mostly overhead.
     progress.set_derived_solve_us(
