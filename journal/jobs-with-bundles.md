@@ -52,3 +52,10 @@ Twenty local nodes that share one cache, on a host of 32 cores with a load of 20
 | A C model with a state of 128 MiB: submission; plain `verify` | 1.7 s; 1.6 s | 1.5 MB | |
 
 The ensemble creates its model three times per member. The first, which checks the range of the perturbed state, runs in sequence.
+
+## Damaged packs at a submission
+
+A node with the unpacked bundle reads no pack while it validates, so damage shows only when the holders copy it. The submission then
+failed with "too few record holders", in 10 of 10 concurrent trials. It now names the missing blob, which the client uploads again.
+That alone still failed 16 of 36 trials: a holder remembered for 10 s that the submitting node had lacked the blob. A submission's
+request now clears that.

@@ -94,6 +94,12 @@ void BlobExchange::search_all_nodes(const Digest& digest, DeferredCall& call) {
   }
 }
 
+void BlobExchange::forget_refusals(const Digest& digest) {
+  if (const auto entry = fetches_.find(digest); entry != fetches_.end()) {
+    entry->second.refusal_times.clear();
+  }
+}
+
 void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
   blobs_.touch(digest);
   if (address == context_.runtime.get_config().address) return;

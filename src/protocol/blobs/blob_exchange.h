@@ -39,6 +39,8 @@ class BlobExchange {
                         DeferredCall& call);
   // Also asks all live nodes, at growing intervals: one may have a file that no record lists.
   void search_all_nodes(const Digest& digest, DeferredCall& call);
+  // The next fetch also asks the sources that have recently lacked the blob.
+  void forget_refusals(const Digest& digest);
 
   void send_blob(const std::string& address, const Digest& digest);
   // `handler` gets each request that this node's slice must regenerate a blob for.

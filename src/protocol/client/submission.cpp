@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/input_parts.h"
 #include "common/run_id.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/core/failure.h"
@@ -96,18 +97,22 @@ Result<void> check_cpu_class(const Membership& membership, const pb::Problem& pr
                     problem.cpu_class(), fmt::join(cpu_classes, ", "));
 }
 
+Result<void> check_uploads(const BlobTable& blobs, const pb::Job& job) {
+  for (const JobBlob& input : list_job_blobs(job)) {
+    if (blobs.contains(input.blob.digest())) continue;
+    return make_error(ErrorCode::kUnavailable, "an intact copy of {} with sha256={} {}",
+                      input.description, format_hex(input.blob.digest()), kMissingInputDescription);
+  }
+  return {};
+}
+
 // Returns version 1 of the run's register.
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
   RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
   RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
-  for (const JobBlob& input : list_job_blobs(job)) {
-    if (!blobs.contains(input.blob.digest())) {
-      return make_error(ErrorCode::kUnavailable, "{} is not on node {}; upload it again",
-                        input.description, context.runtime.get_name());
-    }
-  }
+  RETURN_IF_ERROR(check_uploads(blobs, job));
   pb::Register value;
   pb::RunDefinition& definition = *value.mutable_definition();
   *definition.mutable_job() = job;
@@ -137,9 +142,10 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
 // holder confirm it.
 class Creation : public std::enable_shared_from_this<Creation> {
  public:
-  Creation(NodeContext& context, const LoadTable& loads, pb::Register value,
+  Creation(NodeContext& context, const BlobTable& blobs, const LoadTable& loads, pb::Register value,
            pb::ClientRequest request, ResponseHandler handler)
       : context_(context),
+        blobs_(blobs),
         loads_(loads),
         value_(std::move(value)),
         request_(std::move(request)),
@@ -160,6 +166,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) return propose(/*round=*/1);
+    // The copies may have exposed a damaged upload, which only the client can replace.
+    if (const auto uploads = check_uploads(blobs_, value_.definition().job()); !uploads) {
+      return refuse_submission(make_error_response(uploads.error()));
+    }
     if (const auto space = check_input_space(context_.membership, loads_, value_); !space) {
       return refuse_submission(make_error_response(space.error()));
     }
@@ -196,6 +206,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   NodeContext& context_;
+  const BlobTable& blobs_;
   const LoadTable& loads_;
   pb::Register value_;
   pb::ClientRequest request_;
@@ -237,7 +248,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
     handler(make_error_response(value.error()));
     return;
   }
-  std::make_shared<Creation>(context, loads, std::move(*value), request, std::move(handler))
+  std::make_shared<Creation>(context, blobs, loads, std::move(*value), request, std::move(handler))
       ->start(reservations);
 }
 

@@ -27,6 +27,8 @@ class BlobRestorer::Attempt {
 
   void add_request(const pb::CopyRequest& request, bool must_persist, Handler handler) {
     merge_request(request);
+    // A submitting node has just checked that it has the blob.
+    if (request.submission_id() != 0) maker_.exchange_.forget_refusals(request.digest());
     if (must_persist && !has_waiter(&Waiter::must_persist)) {
       maker_.blobs_.expire_verification(request.digest());
     }
