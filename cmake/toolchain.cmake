@@ -18,9 +18,3 @@ if(PARAREAL_SANITIZERS)
   add_compile_options(-fsanitize=${PARAREAL_SANITIZERS} -fno-sanitize-recover=all -O1 -g1)
   add_link_options(-fsanitize=${PARAREAL_SANITIZERS})
 endif()
-
-find_program(CCACHE_PROGRAM ccache)
-if(CCACHE_PROGRAM)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR}
-                                  CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE_PROGRAM})
-endif()
