@@ -74,7 +74,9 @@ def test_run_fails_and_no_node_is_blamed(
     cluster.complete_run(job)
 
 
-def test_sample_is_repeated_on_another_node(start_cluster, model_directory, model_environment, tmp_path):
+def test_sample_is_repeated_on_another_node(
+    start_cluster, model_directory, model_environment, tmp_path
+):
     compile_slab_plugin(
         model_directory,
         'if (first_step_index == 8 && step_count == 3) fputs("sample of slice 1\\n", stderr);',
@@ -84,7 +86,9 @@ def test_sample_is_repeated_on_another_node(start_cluster, model_directory, mode
     assert all("sample of slice 1" in cluster.read_log(index) for index in range(2))
 
 
-def test_hung_repetition_only_delays_the_run(start_cluster, model_directory, model_environment, tmp_path):
+def test_hung_repetition_only_delays_the_run(
+    start_cluster, model_directory, model_environment, tmp_path
+):
     # mkdir succeeds once for each path, so only the sample's second solve hangs.
     compile_slab_plugin(
         model_directory,
