@@ -136,6 +136,8 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
   JsonReader reader(*document, "the configuration");
   DaemonConfig config;
   config.node.name = read_name(reader, "name");
+  config.node.role =
+      static_cast<pb::NodeRole>(reader.get_choice("role", kNodeRoleNames, pb::NODE_ROLE_STORAGE));
   config.node.failure_domain = read_name(reader, "failure_domain");
   config.node.cluster_id = read_cluster_id(reader);
   read_addresses(reader, config);

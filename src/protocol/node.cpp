@@ -295,7 +295,7 @@ CostSnapshot Node::get_cost_snapshot() const {
 NodeStatistics Node::get_statistics() const {
   const Membership& membership = components_->context.membership;
   NodeStatistics statistics = components_->context.statistics;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     ++statistics.member_count;
     statistics.live_member_count += membership.is_alive(member->name());
   }

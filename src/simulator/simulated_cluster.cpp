@@ -39,6 +39,7 @@ void SimulatedCluster::set_task_observer(std::function<void(const TaskStart&)> o
 SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   NodeConfig config;
   config.name = fmt::format("n{}", nodes_.size());
+  config.role = options.role;
   config.address = config.name;
   config.api_url = "http://" + config.name;
   config.failure_domain = options.failure_domain.empty() ? config.name : options.failure_domain;
@@ -50,9 +51,10 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   SimulatedNode& added = nodes_.emplace_back(context_, nodes_.size(), config, options.machine);
   for (SimulatedNode& node : nodes_) {
     if (&node == &added) break;
+    if (node.get_config().role == pb::NODE_ROLE_COMPUTE) continue;
     if (node.get_index() < kSeedNodeCount || node.get_index() + 1 == added.get_index()) {
       added.add_seed_address(node.get_config().address);
-      node.add_seed_address(config.address);
+      if (options.role == pb::NODE_ROLE_STORAGE) node.add_seed_address(config.address);
     }
   }
   if (nodes_.size() == 1) {

@@ -21,6 +21,7 @@ struct NodeOptions {
   int solve_slot_count = 1;
   MachineProperties machine = {};
   std::string seed_address = "n0";
+  pb::NodeRole role = pb::NODE_ROLE_STORAGE;
 };
 
 class SimulatedCluster {

@@ -7,6 +7,7 @@ import http.client
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -216,6 +217,33 @@ class Cluster(Client):
         config_path.with_name("node.pid").write_text(f"{process.pid}\n")
         self.nodes[node_index]["pid"] = process.pid
         self._update_proxy_pids()
+        return process
+
+    def start_compute_node(self, name: str, **keys: object) -> subprocess.Popen[bytes]:
+        """Starts a compute node from a copy of node 0's configuration, without waiting for it."""
+        directory = self.directory.resolve() / name
+        directory.mkdir(exist_ok=True)
+        config = self.read_node_config(0)
+        for key in ("advertised_address", "api_url"):
+            config.pop(key, None)
+        for key in ("listen_address", "api_listen_address"):
+            # A bound socket that does not listen keeps other programs from getting the port.
+            reservation = self.exit_stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            config[key] = f"127.0.0.1:{reservation.getsockname()[1]}"
+        config |= {"name": name, "failure_domain": name, "role": "compute", "solve_slots": 1}
+        config_path = directory / "node.toml"
+        config_path.write_text(format_toml(config | {"data_directory": "data"} | keys))
+        with (directory / "node.log").open("a") as log_file:
+            process = subprocess.Popen(
+                [BINARY_DIRECTORY / "parareald", "--config", config_path],
+                env={key: str(value) for key, value in (os.environ | self.environment).items()},
+                stdout=log_file,
+                stderr=log_file,
+            )
+        self.exit_stack.enter_context(process)
+        self.exit_stack.callback(process.kill)
         return process
 
     def _update_proxy_pids(self):

@@ -88,7 +88,7 @@ void BlobExchange::search_all_nodes(const Digest& digest, DeferredCall& call) {
   pb::Envelope request;
   request.mutable_blob_request()->set_digest(digest);
   request.mutable_blob_request()->set_is_search(true);
-  for (const pb::Member* member : context_.membership.get_roster()) {
+  for (const pb::Member* member : context_.membership.get_nodes()) {
     if (context_.membership.is_alive(member->name()))
       context_.messenger.send(member->name(), request);
   }

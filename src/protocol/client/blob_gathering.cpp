@@ -25,7 +25,7 @@ class BlobGathering : public std::enable_shared_from_this<BlobGathering> {
     for (const Digest& digest : response.missing_digests()) source_names_[digest];
     pb::Envelope message;
     *message.mutable_blob_search()->mutable_digests() = response.missing_digests();
-    for (const pb::Member* member : context_.membership.get_roster()) {
+    for (const pb::Member* member : context_.membership.get_nodes()) {
       if (member == &context_.membership.get_self() || !context_.membership.is_alive(*member))
         continue;
       ++pending_call_count_;

@@ -302,6 +302,7 @@ pb::ClientResponse ClientService::describe_cluster() {
     const pb::LoadSample sample = loads_.get_sample(member);
     pb::MemberStatus& status = *response.mutable_cluster()->add_members();
     status.set_name(name);
+    status.set_role(member.role());
     status.set_api_url(member.process().api_url());
     status.set_address(member.process().address());
     status.set_failure_domain(member.process().failure_domain());

@@ -74,7 +74,7 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
 
 Result<void> check_memory(const Membership& membership, const pb::Problem& problem) {
   int64_t largest_bytes = 0;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     if (is_equipped(*member, problem)) return {};
     if (!has_model(*member, get_model_id(problem))) continue;
     largest_bytes = std::max(largest_bytes, member->process().memory_bytes());
@@ -89,7 +89,7 @@ Result<void> check_memory(const Membership& membership, const pb::Problem& probl
 
 Result<void> check_cpu_class(const Membership& membership, const pb::Problem& problem) {
   std::set<std::string> cpu_classes;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     if (has_cpu_class(*member, problem)) return {};
     cpu_classes.insert(member->process().cpu_class());
   }

@@ -55,8 +55,10 @@ struct TestCluster {
     return config;
   }
 
-  void add_node(int index, const std::string& failure_domain) {
+  void add_node(int index, const std::string& failure_domain,
+                pb::NodeRole role = pb::NODE_ROLE_STORAGE) {
     pb::Member member;
+    member.set_role(role);
     member.set_name(fmt::format("node{}", index));
     *member.mutable_process() = context.membership.get_self().process();
     member.mutable_process()->set_disk_id(index);

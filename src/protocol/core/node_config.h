@@ -1,21 +1,28 @@
 // The settings and the stored state with which a Node starts.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/core/environment.h"
 
 namespace parareal {
 
+// Indexed by pb::NodeRole.
+inline constexpr std::array<std::string_view, 2> kNodeRoleNames{"storage", "compute"};
+
 struct NodeConfig {
   std::string name;
+  pb::NodeRole role = pb::NODE_ROLE_STORAGE;
   std::string address;  // Where other nodes reach this one.
   std::string api_url;
   std::string failure_domain;
   // The only cluster that the node joins. If its disk is in a cluster, it is in this one.
+  // A compute node with 0 joins the cluster of the first seed that answers.
   uint64_t cluster_id = 0;
   // A node that knows no member contacts these.
   std::vector<std::string> seed_addresses;

@@ -21,6 +21,8 @@ inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutation
 // Copies and record holders on a dead node are replaced after this, so that a restart moves
 // nothing.
 inline constexpr Intervals kRepairDelay{10};
+// A suspected compute node is forgotten after this.
+inline constexpr Intervals kComputeNodeExpiry{60};
 // A request for a blob or a slice is abandoned this long after its last repetition.
 inline constexpr Intervals kRequestLifetime{10};
 // How long a worker may hold its slot while it waits for a part of an input.

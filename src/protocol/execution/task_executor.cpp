@@ -31,8 +31,7 @@ bool has_moved_after_stall(const Membership& membership, Run& run, int slice_ind
     const pb::DeclinedSlice* decline = find_declined_slice(*member, run.get_id(), slice_index);
     return decline && !decline->stall_cause().empty();
   };
-  return run.is_substitute(slice_index) &&
-         std::ranges::any_of(membership.get_roster(), has_stalled);
+  return run.is_substitute(slice_index) && std::ranges::any_of(membership.get_nodes(), has_stalled);
 }
 
 pb::GangRole get_gang_role(const TaskSequence& sequence) {

@@ -341,7 +341,7 @@ void GangLeader::update_excluded_nodes() {
   const uint64_t version = membership.get_view_version();
   if (std::exchange(exclusion_view_version_, version) == version) return;
   demand_.clear_excluded_node_hashes();
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     const std::string& name = member->name();
     if (membership.is_eligible(name) && !can_solve(membership, name, run_->get_problem()))
       demand_.add_excluded_node_hashes(compute_short_hash(name));

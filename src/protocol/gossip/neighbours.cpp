@@ -97,7 +97,7 @@ Duration Neighbours::get_late_timeout() const {
 }
 
 void Neighbours::choose_neighbours() {
-  const Members ring = order_ring(context_.membership.get_roster());
+  const Members ring = order_ring(context_.membership.get_nodes());
   const size_t own_index = std::ranges::find(ring, &context_.membership.get_self()) - ring.begin();
   std::set<std::string> chosen_names;
   broadcast_names_.clear();

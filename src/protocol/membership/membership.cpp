@@ -31,7 +31,7 @@ auto get_process_order(const pb::Member::Process& process) {
 }
 
 uint64_t hash_roster_entry(const pb::Member& member) {
-  if (member.mode() == pb::NODE_MODE_REMOVED) return 0;
+  if (member.mode() == pb::NODE_MODE_REMOVED || is_compute_node(member)) return 0;
   return compute_hash(member.name(),
                       compute_hash(member.process().failure_domain(), member.process().disk_id()));
 }
@@ -128,6 +128,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   if (find(config.name)) restarted_at_ = outage_seen_at_ = runtime.get_time();
   pb::Member self = find(config.name) ? get_self() : pb::Member();
   self.set_name(config.name);
+  self.set_role(config.role);
   insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
   // A new disk has start_number 0, and is not an old one.
   if (!identities.empty()) {
@@ -152,14 +153,29 @@ const pb::Member* Membership::find_by_address(const std::string& address) const 
 std::vector<const pb::Member*> Membership::get_roster() const {
   std::vector<const pb::Member*> roster;
   for (const auto& [name, member] : table_.get_entries()) {
-    if (member.mode() != pb::NODE_MODE_REMOVED) roster.push_back(&member);
+    if (member.mode() != pb::NODE_MODE_REMOVED && !is_compute_node(member))
+      roster.push_back(&member);
   }
   return roster;
+}
+
+std::vector<const pb::Member*> Membership::get_nodes() const {
+  std::vector<const pb::Member*> nodes;
+  for (const auto& [name, member] : table_.get_entries()) {
+    if (member.mode() != pb::NODE_MODE_REMOVED) nodes.push_back(&member);
+  }
+  return nodes;
+}
+
+bool Membership::is_storage_node(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return member && !is_compute_node(*member);
 }
 
 uint64_t Membership::count_roster_changes() const {
   uint64_t count = 0;
   for (const auto& [name, member] : table_.get_entries()) {
+    if (is_compute_node(member)) continue;
     count += member.known_disk_ids_size() + (member.mode() == pb::NODE_MODE_REMOVED);
   }
   return count;

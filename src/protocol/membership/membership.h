@@ -21,18 +21,29 @@ pb::Member merge_members(const pb::Member& first, const pb::Member& second);
 
 bool has_model(const pb::Member& member, const std::string& model_id);
 
+inline bool is_compute_node(const pb::Member& member) {
+  return member.role() == pb::NODE_ROLE_COMPUTE;
+}
+
 class Membership {
  public:
   Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
 
   GossipTable<pb::Member>& get_table() { return table_; }
+  // Compute nodes are forgotten: a name that was known may give nullptr later, and a pointer to the
+  // entry of another node is valid only while get_view_version() is unchanged.
   const pb::Member* find(const std::string& name) const { return table_.find(name); }
   // The member that last announced `address`, or nullptr.
   const pb::Member* find_by_address(const std::string& address) const;
   const pb::Member& get_self() const { return *find(runtime_.get_name()); }
   const pb::NodeReference& get_self_reference() const { return self_reference_; }
-  // Every member that is not removed, dead ones included, in order of name.
+  // The storage nodes that are not removed, dead ones included, in order of name. Only these vote,
+  // hold records and have copies that count.
   std::vector<const pb::Member*> get_roster() const;
+  // The roster and the compute nodes that are not forgotten, in order of name.
+  std::vector<const pb::Member*> get_nodes() const;
+  // False for an unknown name.
+  bool is_storage_node(const std::string& name) const;
   // Removed ones included.
   size_t count_members() const { return table_.get_entries().size(); }
   // Of the roster's names, disks and failure domains, which determine a run's voters.

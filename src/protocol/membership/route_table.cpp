@@ -151,7 +151,7 @@ void RouteTable::retry_direct_link(const std::string& address, Peer& peer) {
 
 std::string RouteTable::pick_relay(Peer& peer) {
   std::vector<std::string> names;
-  for (const pb::Member* member : membership_.get_roster()) {
+  for (const pb::Member* member : membership_.get_nodes()) {
     const std::string& name = member->name();
     if (name != runtime_.get_name() && name != peer.route.peer_name && membership_.is_alive(name))
       names.push_back(name);

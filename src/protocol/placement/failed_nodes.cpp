@@ -34,7 +34,7 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
   bool has_faulty_node = false;
   bool has_healthy_node = false;
   bool must_retry_healthy_node = false;
-  const Members roster = membership.get_roster();
+  const Members roster = membership.get_nodes();
   const bool has_live_majority =
       2 * std::ranges::count_if(
               roster, [&](const pb::Member* member) { return membership.is_alive(*member); }) >

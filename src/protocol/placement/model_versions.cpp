@@ -27,7 +27,7 @@ std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem) {
   const std::string required_id = get_model_id(problem);
   std::string other_id;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     // A draining node may be resumed.
     if (!membership.is_alive(*member) && membership.needs_replacement(make_reference(*member)))
       continue;

@@ -114,18 +114,18 @@ bool can_solve(const Membership& membership, const std::string& name, const pb::
   };
   if (!is_capable(name)) {
     return membership.is_eligible(name) && is_equipped(*membership.find(name), problem) &&
-           std::ranges::none_of(membership.get_roster(), is_capable, &pb::Member::name);
+           std::ranges::none_of(membership.get_nodes(), is_capable, &pb::Member::name);
   }
   // A node with bad links solves only the jobs that no node with good links can.
   return !membership.has_bad_links(name) ||
-         std::ranges::none_of(membership.get_roster(), [&](const pb::Member* member) {
+         std::ranges::none_of(membership.get_nodes(), [&](const pb::Member* member) {
            return !membership.has_bad_links(member->name()) && is_capable(member->name());
          });
 }
 
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem) {
-  const Members ring = order_ring(membership.get_roster());
+  const Members ring = order_ring(membership.get_nodes());
   std::vector<size_t> strides;
   for (const size_t offset : get_neighbour_offsets(ring.size())) {
     if (std::gcd(offset, ring.size()) != 1) continue;
@@ -197,7 +197,7 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains) {
   std::vector<std::string> names;
-  Members members = membership.get_roster();
+  Members members = membership.get_nodes();
   sort_by_rendezvous_hash(members, key,
                           [](const pb::Member* member) -> const auto& { return member->name(); });
   for (const pb::Member* member : members) {

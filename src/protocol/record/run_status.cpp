@@ -65,7 +65,7 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
       return membership.is_eligible(member->name()) && has_cpu_class(*member, problem);
     };
     if (!problem.cpu_class().empty() &&
-        std::ranges::none_of(membership.get_roster(), is_available)) {
+        std::ranges::none_of(membership.get_nodes(), is_available)) {
       return fmt::format("the run waits for a live, active node with cpu_class={}",
                          problem.cpu_class());
     }
@@ -74,7 +74,7 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
         get_model_id(problem), get_required_memory_bytes(problem));
   }
   std::vector<std::string> causes;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
       const std::string& cause =
           state.get_job().awaits_predecessor() ? decline.start_failure() : decline.stall_cause();

@@ -273,7 +273,7 @@ void Slice::renew_former_owners() {
   if (!is_saved() || !is_demanded() || run_->get_owner_name(slice_index_) != own_name) return;
   pb::Envelope message = run_->make_envelope(slice_index_);
   message.mutable_replay_demand()->set_is_repair(!is_awaited());
-  for (const pb::Member* member : context_.membership.get_roster()) {
+  for (const pb::Member* member : context_.membership.get_nodes()) {
     const pb::DeclinedSlice* decline = find_declined_slice(*member, run_->get_id(), slice_index_);
     if (decline && !decline->stall_cause().empty() && member->name() != own_name) {
       context_.messenger.send(member->name(), message);

@@ -82,7 +82,7 @@ void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocki
   if (!is_blocking || stalled_time < timeout) return;
   // Each move doubles the timeout, so that a solve that is merely long is not started everywhere.
   uint32_t move_count = 0;
-  for (const pb::Member* member : context_.membership.get_roster()) {
+  for (const pb::Member* member : context_.membership.get_nodes()) {
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_.get_id(), slice_index_);
     if (other && !other->stall_cause().empty()) move_count += other->decline_count();
   }

@@ -304,7 +304,7 @@ CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
   snapshot.transfer_bytes_per_s = context_.transfer_rate.get_bytes_per_s();
   double slot_count = 0;
   double total_speed = 0;
-  for (const pb::Member* member : context_.membership.get_roster()) {
+  for (const pb::Member* member : context_.membership.get_nodes()) {
     const double ratio = loads.get_sample(*member).solve_time_ratio();
     if (!context_.membership.is_eligible(member->name()) || !std::isfinite(ratio) || ratio < 1)
       continue;

@@ -49,7 +49,7 @@ const SlotOccupancy::RosterCache& SlotOccupancy::get_roster_cache() const {
   RosterCache& cache = roster_cache_;
   if (cache.view_version == membership_.get_view_version()) return cache;
   cache = {membership_.get_view_version(), {}};
-  for (const pb::Member* member : membership_.get_roster()) {
+  for (const pb::Member* member : membership_.get_nodes()) {
     const uint32_t hash = compute_short_hash(member->name());
     const int slot_count = member->process().solve_slot_count();
     cache.nodes.push_back({member, &held_counts_[hash], hash, slot_count});
