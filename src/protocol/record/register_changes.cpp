@@ -49,6 +49,26 @@ bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle) {
   return true;
 }
 
+bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
+                      int64_t wall_time_ms) {
+  const pb::RunSummary& summary = value.summary();
+  if (summary.is_deleted() || !summary.awaits_delivery() ||
+      summary.state() == pb::RUN_STATE_RUNNING ||
+      report.submitted_at_ms() != value.definition().submitted_at_ms()) {
+    return false;
+  }
+  value.mutable_summary()->clear_awaits_delivery();
+  *value.mutable_delivery() = report.progress();
+  value.mutable_delivery()->set_confirmed_at_ms(
+      std::max<int64_t>({wall_time_ms, value.finished_at_ms(), 1}));
+  return true;
+}
+
+bool is_delivery_satisfied(const pb::Register& value) {
+  const pb::Job& job = value.definition().job();
+  return job.deliver_to().empty() || value.delivery().slice_count() == job.problem().slice_count();
+}
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   if (value.summary().is_deleted()) return false;
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);

@@ -18,6 +18,13 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
 // Changes only a run without a bundle, so a run never has two.
 bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle);
 
+// Changes only an ended run that awaits its delivery.
+bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
+                      int64_t wall_time_ms);
+
+// Whether the job has no deliver_to, or its store has confirmed every slice.
+bool is_delivery_satisfied(const pb::Register& value);
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
 
 }  // namespace parareal
