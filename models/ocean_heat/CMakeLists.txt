@@ -1,5 +1,5 @@
 parareal_add_component(ocean_heat DEPENDS parareal_common TEST_DEPENDS parareal_scheme
-                       LAYERS support basin problem kernels tiling fine coarse
+                       LAYERS support basin problem series kernels tiling fine coarse
                        EXCLUDE kernels/kernel_table.cpp)
 # g++ 12 vectorizes the setup and layout conversion loops only at -O3.
 set_source_files_properties(basin/block_layout.cpp support/distance_transform.cpp

@@ -15,6 +15,7 @@
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "job/slice_selector.h"
+#include "manifest/series.h"
 #include "parareal/model.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/parameter_reader.h"
@@ -86,6 +87,10 @@ void read_parameters(JsonReader& parent, const std::string& table_key, JsonReade
   for (const std::string& key : keys) read_parameter(table, key, *parameters.Add());
 }
 
+int64_t get_max_value_count(const pb::ModelInput& input) {
+  return input.is_series() ? kMaxSeriesSizeBytes / int64_t{sizeof(double)} : kMaxInputValueCount;
+}
+
 // Returns the number of values, or nothing if `shape` is invalid.
 std::optional<int64_t> read_shape(const json* shape, pb::ModelInput& input) {
   if (shape == nullptr || !shape->is_array() || shape->empty() ||
@@ -94,7 +99,7 @@ std::optional<int64_t> read_shape(const json* shape, pb::ModelInput& input) {
   }
   int64_t value_count = 1;
   for (const json& element : *shape) {
-    const auto extent = convert_to_integer(element, 1, kMaxInputValueCount / value_count);
+    const auto extent = convert_to_integer(element, 1, get_max_value_count(input) / value_count);
     if (!extent) return std::nullopt;
     input.add_shape(*extent);
     value_count *= *extent;
@@ -103,14 +108,19 @@ std::optional<int64_t> read_shape(const json* shape, pb::ModelInput& input) {
 }
 
 void read_input(JsonReader table, pb::ModelInput& input) {
+  input.set_is_series(table.get_value("index_sha256") != nullptr);
   if (const auto value_count = read_shape(table.get_value("shape"), input)) {
     input.mutable_blob()->set_size_bytes(*value_count * int64_t{sizeof(double)});
   } else {
     table.refuse_value("shape",
                        fmt::format("1 to {} positive integers with a product of at most {}",
-                                   PARAREAL_MAX_RANK, kMaxInputValueCount));
+                                   PARAREAL_MAX_RANK, get_max_value_count(input)));
   }
-  input.mutable_blob()->set_digest(table.get_digest("sha256"));
+  input.mutable_blob()->set_digest(table.get_digest(input.is_series() ? "index_sha256" : "sha256"));
+  if (input.is_series()) {
+    input.mutable_blob()->set_size_bytes(
+        table.get_integer("index_size_bytes", 1, kMaxManifestSizeBytes, std::nullopt));
+  }
   table.refuse_unread_keys();
 }
 
@@ -251,8 +261,10 @@ json format_model(const pb::ModelSpecification& model) {
   table["name"] = model.name();
   table.erase("inputs");
   for (const pb::ModelInput& input : model.inputs()) {
-    table["inputs"][input.name()] = {{"shape", input.shape()},
-                                     {"sha256", format_hex(input.blob().digest())}};
+    json& entry = table["inputs"][input.name()];
+    entry["shape"] = input.shape();
+    entry[input.is_series() ? "index_sha256" : "sha256"] = format_hex(input.blob().digest());
+    if (input.is_series()) entry["index_size_bytes"] = input.blob().size_bytes();
   }
   return table;
 }

@@ -119,11 +119,10 @@ Result<void> read_records(const PararealConfig& config, InputParts& parts, const
 
 Result<void> read_currents(const PararealConfig& config, const std::vector<int64_t>& shape,
                            Inputs& inputs) {
-  constexpr ValueRange kVelocities{-20, 20, "m/s"};
   std::span<const double> northward_times;
-  RETURN_IF_ERROR(read_records(config, *inputs.parts, "eastward_velocity", shape, kVelocities,
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "eastward_velocity", shape, kVelocityRange,
                                inputs.eastward_velocity, inputs.velocity_times));
-  RETURN_IF_ERROR(read_records(config, *inputs.parts, "northward_velocity", shape, kVelocities,
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "northward_velocity", shape, kVelocityRange,
                                inputs.northward_velocity, northward_times));
   if (inputs.eastward_velocity.empty()) inputs.velocity_times = northward_times;
   if (inputs.eastward_velocity.empty() || inputs.northward_velocity.empty()) return {};

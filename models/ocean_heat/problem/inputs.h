@@ -13,6 +13,13 @@ namespace parareal::ocean_heat {
 inline constexpr const char* kVelocityRatesName = "velocity_rates";
 // A split temperature or heat flux NAME needs the input NAME_range, with its minimum and maximum.
 inline constexpr const char* kRangeSuffix = "_range";
+// The series of the adjusted currents; see face_records.h.
+inline constexpr const char* kFaceVelocitiesName = "face_velocities";
+// A series NAME needs the inputs NAME_times and NAME_summary.
+inline constexpr const char* kSummarySuffix = "_summary";
+// A series of boundary temperatures also needs one of its records, which shows the open columns.
+inline constexpr const char* kFirstBoundaryRecordName = "boundary_temperature_first_record";
+inline constexpr ValueRange kVelocityRange{-20, 20, "m/s"};
 
 // Each array is [nz][ny][nx], or empty if the job lacks its input.
 struct CurrentRecord {

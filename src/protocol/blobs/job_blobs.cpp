@@ -23,6 +23,8 @@ std::vector<JobBlob> list_job_blobs(const pb::Job& job) {
   const pb::ModelDescription& model = job.model_description();
   for (const pb::Blob& blob : model.field_values()) blobs.push_back({"model_description", blob});
   if (model.has_initial_state()) blobs.push_back({"model_description", model.initial_state()});
+  for (const pb::ModelInput& part : job.input_parts())
+    blobs.push_back({"model.inputs." + part.name(), part.blob()});
   return blobs;
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/limits.h"
+#include "manifest/series.h"
 
 namespace parareal {
 namespace {
@@ -22,15 +23,16 @@ Result<void> validate_input(const pb::ModelInput& input) {
   for (const int64_t extent : input.shape()) {
     size_bytes *= static_cast<double>(std::max<int64_t>(extent, 0));
   }
+  const int64_t max_size_bytes = input.is_series() ? kMaxSeriesSizeBytes : kMaxBlobSizeBytes;
   if (input.shape_size() <= PARAREAL_MAX_RANK && size_bytes > 0 &&
-      size_bytes <= kMaxBlobSizeBytes) {
+      size_bytes <= static_cast<double>(max_size_bytes)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "model.inputs.{} has shape=[{}]; expected at most {} positive extents and at "
                     "most {} MiB of float64",
                     input.name(), fmt::join(input.shape(), ", "), PARAREAL_MAX_RANK,
-                    kMaxBlobSizeBytes >> 20);
+                    max_size_bytes >> 20);
 }
 
 Result<void> validate_variable_tolerances(const pb::Problem& problem) {
