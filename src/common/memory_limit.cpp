@@ -4,9 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
-#include <string>
+
+#include "common/cgroup.h"
 
 namespace parareal {
 
@@ -16,18 +15,7 @@ int64_t get_memory_limit_bytes() {
     if (rlimit limit{}; getrlimit(resource, &limit) == 0)
       limit_bytes = std::min<uint64_t>(limit_bytes, limit.rlim_cur);
   }
-  std::ifstream cgroups("/proc/self/cgroup");
-  for (std::string line; std::getline(cgroups, line);) {
-    if (!line.starts_with("0::")) continue;
-    // Each ancestor's limit applies too. "max" is no number, and leaves the limit unchanged.
-    std::filesystem::path directory = "/sys/fs/cgroup";
-    for (const std::filesystem::path& component : std::filesystem::path(line.substr(3))) {
-      directory /= component.relative_path();
-      if (uint64_t bytes = 0; std::ifstream(directory / "memory.max") >> bytes)
-        limit_bytes = std::min(limit_bytes, bytes);
-    }
-  }
-  return static_cast<int64_t>(limit_bytes);
+  return static_cast<int64_t>(std::min(limit_bytes, read_cgroup_limits().memory_bytes));
 }
 
 }  // namespace parareal

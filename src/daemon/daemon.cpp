@@ -17,6 +17,8 @@
 #include "daemon/cluster_binding.h"
 #include "daemon/continuation_starter.h"
 #include "daemon/copy_check.h"
+#include "daemon/idle_monitor.h"
+#include "daemon/join.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
 #include "daemon/mount_record.h"
@@ -56,11 +58,6 @@ Result<void> store_result(Result<Value> result, Value& target) {
 uint64_t generate_random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
-}
-
-// The lock on the data directory makes its path unique on a host. Containers differ in their names.
-std::string get_node_key(const DaemonConfig& config) {
-  return config.node.name + ":" + std::filesystem::absolute(config.data_directory).string();
 }
 
 struct ExitStatus {
@@ -107,6 +104,7 @@ class Daemon {
     node_config.bundle_runtimes = bundle_policy_->list_runtimes();
     RETURN_IF_ERROR(start_transport());
     RETURN_IF_ERROR(start_node_and_api(node_config, stored_state, token));
+    if (config_.idle_timeout_s > 0) start_idle_monitor();
     logger_.write_log(
         LogLevel::kInfo,
         fmt::format("parareald {} started: address={} api_url={} blob_count={} models={}",
@@ -193,7 +191,7 @@ class Daemon {
   }
 
   void start_workers() {
-    worker_directories_.emplace(get_temporary_root(), get_node_key(config_),
+    worker_directories_.emplace(get_temporary_root(), get_node_key(config_.node.name, config_.data_directory),
                                 transfer_loop_.get_executor());
     WorkerPoolOptions options{
         .command = {.directories = &*worker_directories_,
@@ -258,7 +256,7 @@ class Daemon {
   }
 
   Result<void> start_transport() {
-    TransportOptions options{.advertised_address = config_.node.address};
+    TransportOptions options{.advertised_address = config_.node.address, .join_settings = format_join_settings(config_)};
     // A long heartbeat interval declares a slow network or an overloaded host.
     const auto scale =
         std::max(1.0, config_.node.heartbeat_interval / std::chrono::duration<double>(1));
@@ -335,6 +333,17 @@ class Daemon {
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
+  void start_idle_monitor() {
+    const auto get_slot_time_s = [this] {
+      return host_->get_trace().get_busy_seconds() +
+             host_->get_gang_statistics().reserved_seconds_total;
+    };
+    idle_monitor_.emplace(event_loop_, std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)), get_slot_time_s, [this] {
+      exit_status_.reason = fmt::format("stopping: no work for idle_timeout_s={}", config_.idle_timeout_s);
+      raise(SIGTERM);
+    });
+  }
+
   // The file is fsynced before the roster rows of the same event.
   void store_member_list(MemberList member_list) {
     cluster_ids_ = member_list.cluster_ids;
@@ -385,6 +394,7 @@ class Daemon {
   std::optional<ApiBackend> backend_;
   std::optional<ContinuationStarter> continuation_starter_;
   std::unique_ptr<api::Server> server_;
+  std::optional<IdleMonitor> idle_monitor_;
 };
 
 ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {

@@ -38,11 +38,6 @@ std::optional<ip::address> parse_ip_address(const std::string& host) {
   return error ? std::nullopt : std::optional(address);
 }
 
-bool is_wildcard(const Address& address) {
-  const auto ip_address = parse_ip_address(address.host);
-  return ip_address && ip_address->is_unspecified();
-}
-
 Address read_address(JsonReader& reader, const std::string& key, const Address& default_value) {
   const nlohmann::json* value = reader.get_value(key);
   if (value == nullptr) return default_value;
@@ -80,7 +75,7 @@ std::string read_name(JsonReader& reader, const std::string& key) {
 }
 
 void read_addresses(JsonReader& reader, DaemonConfig& config) {
-  config.listen_address = read_address(reader, "listen_address", {"127.0.0.1", 7400});
+  config.listen_address = read_address(reader, "listen_address", {"127.0.0.1", kDefaultPort});
   Address advertised_address = config.listen_address;
   if (is_wildcard(advertised_address)) advertised_address.host = ip::host_name();
   advertised_address = read_address(reader, "advertised_address", advertised_address);
@@ -126,14 +121,21 @@ void read_paths(JsonReader& reader, const std::filesystem::path& directory, Daem
 
 }  // namespace
 
+bool is_wildcard(const Address& address) {
+  const auto ip_address = parse_ip_address(address.host);
+  return ip_address && ip_address->is_unspecified();
+}
+
+std::string get_node_key(const std::string& name, const std::filesystem::path& data_directory) {
+  return name + ":" + std::filesystem::absolute(data_directory).string();
+}
+
 bool is_unexpanded_path(const std::string& path) {
   return std::regex_search(path, std::regex(R"(^~|\$[A-Za-z_{(])"));
 }
 
-Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::filesystem::path& path) {
-  const auto document = parse_toml(text, path);
-  RETURN_IF_ERROR(document);
-  JsonReader reader(*document, "the configuration");
+Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys, const std::filesystem::path& directory) {
+  JsonReader reader(keys, "the configuration");
   DaemonConfig config;
   config.node.name = read_name(reader, "name");
   config.node.role =
@@ -142,11 +144,8 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
   config.node.cluster_id = read_cluster_id(reader);
   read_addresses(reader, config);
   // A model may change its worker's working directory, so every path is made absolute.
-  read_paths(reader, std::filesystem::absolute(path).parent_path(), config);
-  config.config_file = std::filesystem::absolute(path);
-  config.member_file = std::filesystem::absolute(path) += ".members";
-  config.mount_file = std::filesystem::absolute(path) += ".mount";
-  config.node.solve_slot_count = static_cast<int>(reader.get_integer("solve_slots", 1, 1024, 1));
+  read_paths(reader, std::filesystem::absolute(directory), config);
+  config.node.solve_slot_count = static_cast<int>(reader.get_integer("solve_slots", 1, kMaxSolveSlotCount, 1));
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);
@@ -158,10 +157,25 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
       reader.get_choice("isolation", kIsolationNames, pb::ISOLATION_NAMESPACE));
   config.log_level = static_cast<LogLevel>(
       reader.get_choice("log_level", kLogLevelNames, static_cast<int>(LogLevel::kInfo)));
+  config.idle_timeout_s = reader.get_number("idle_timeout_s", 0.1, 1e8, 0);
   reader.refuse_unread_keys();
-  if (const auto outcome = reader.get_result(); !outcome) {
-    return make_error(outcome.error().code, "{}: {}", path.string(), outcome.error().message);
-  }
+  RETURN_IF_ERROR(reader.get_result());
+  return config;
+}
+
+void set_config_file(DaemonConfig& config, const std::filesystem::path& path) {
+  config.config_file = std::filesystem::absolute(path);
+  config.member_file = std::filesystem::absolute(path) += ".members";
+  config.mount_file = std::filesystem::absolute(path) += ".mount";
+}
+
+Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::filesystem::path& path) {
+  const auto document = parse_toml(text, path);
+  RETURN_IF_ERROR(document);
+  auto config = make_daemon_config(*document, std::filesystem::absolute(path).parent_path());
+  if (!config)
+    return make_error(config.error().code, "{}: {}", path.string(), config.error().message);
+  set_config_file(*config, path);
   return config;
 }
 

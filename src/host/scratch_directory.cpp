@@ -36,7 +36,8 @@ void make_directories_writable(const fs::path& path) {
   visit_entries(path, make_directories_writable);
 }
 
-// Other users can create any name in a shared parent.
+}  // namespace
+
 void remove_own_directory(const fs::path& path) {
   struct stat status{};
   if (lstat(path.c_str(), &status) != 0 || status.st_uid != geteuid()) return;
@@ -44,8 +45,6 @@ void remove_own_directory(const fs::path& path) {
   std::error_code ignored_error;
   fs::remove_all(path, ignored_error);
 }
-
-}  // namespace
 
 fs::path get_temporary_root() {
   const char* directory = std::getenv("TMPDIR");

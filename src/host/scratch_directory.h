@@ -17,6 +17,8 @@ void set_scratch_prefix(std::filesystem::path prefix);
 Result<std::filesystem::path> create_scratch_directory();
 // For MPI's segments.
 std::filesystem::path get_shared_memory_path(const std::filesystem::path& scratch_directory);
+// Skips another user's directory: other users can create any name in a shared parent.
+void remove_own_directory(const std::filesystem::path& path);
 // Both remove the shared memory too, and skip another user's directories.
 void remove_scratch_directory(const std::filesystem::path& directory);
 void remove_scratch_directories(const std::filesystem::path& prefix);

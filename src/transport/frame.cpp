@@ -59,8 +59,8 @@ Result<Hello> parse_hello(std::string_view payload) {
                       version, kWireFormatVersion);
   }
   const auto channel = load_integer<Channel>(&payload[kChannelOffset]);
-  if (channel < Channel::kMessages || channel > Channel::kProbe) {
-    return make_error(ErrorCode::kInvalidArgument, "hello has channel={}; expected 1 to 3",
+  if (channel < Channel::kMessages || channel > Channel::kSettings) {
+    return make_error(ErrorCode::kInvalidArgument, "hello has channel={}; expected 1 to 4",
                       static_cast<int>(channel));
   }
   const std::string_view address = payload.substr(kAddressOffset);

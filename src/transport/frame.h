@@ -20,7 +20,7 @@ inline constexpr size_t kBlobOfferSizeBytes = kDigestSizeBytes + 8;
 inline constexpr int64_t kMaxInlineBlobSizeBytes = int64_t{256} << 10;
 inline constexpr size_t kBulkProbeSizeBytes = size_t{512} << 10;
 
-enum class Channel : uint8_t { kMessages = 1, kBlobs = 2, kProbe = 3 };
+enum class Channel : uint8_t { kMessages = 1, kBlobs = 2, kProbe = 3, kSettings = 4 };
 
 // The first frame of a connection, sent by the side that opened it.
 struct Hello {

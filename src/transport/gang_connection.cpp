@@ -28,7 +28,7 @@ asio::awaitable<FileDescriptor> open_gang_connection(LinkContext& context, std::
   // An overlay network can delay the first packet by seconds, and a failure restarts the gang. This
   // is as long as a member may be silent.
   const auto timeout = 3 * context.options.link_timeout / 2;
-  const auto stream = co_await connect_socket(context, parsed_address, timeout);
+  const auto stream = co_await connect_socket(context.tls_context, parsed_address, timeout);
   asio::ip::tcp::socket& socket = stream->get_socket();
   socket.set_option(asio::ip::tcp::no_delay(true));
   const Preamble preamble{.member_id = member_id};

@@ -31,6 +31,7 @@ struct TransportOptions {
   // Per peer. Past them, new messages and transfers are dropped.
   size_t max_queued_message_bytes = 2 * kMaxMessageSizeBytes;
   size_t max_queued_blob_count = 8192;
+  std::string join_settings{};  // The answer on the settings channel.
 };
 
 struct TransportHandlers {

@@ -12,6 +12,7 @@
 #include "transport/bulk_probe.h"
 #include "transport/gang_connection.h"
 #include "transport/message_links.h"
+#include "transport/settings_channel.h"
 
 namespace parareal {
 namespace {
@@ -113,6 +114,9 @@ class TlsTransport final : public Transport {
     } else if (hello.channel == Channel::kProbe) {
       asio::co_spawn(acceptor_.get_executor(),
                      read_bulk_probe(context_, hello.sender_address, stream), propagate_exception);
+    } else if (hello.channel == Channel::kSettings) {
+      asio::co_spawn(acceptor_.get_executor(),
+                     write_settings(context_, hello.sender_address, stream), propagate_exception);
     } else {
       auto moved_stream = stream->move_to(transfer_loop_.get_executor());
       asio::co_spawn(transfer_loop_,

@@ -129,7 +129,7 @@ struct ClusterInitCommand {
         .add_option("--data-directory", data_directory, "On each host (default: /var/lib/parareal)")
         .add_number("--port", port, 1, kMaxPort, "For traffic between nodes (default: 7400)")
         .add_number("--api-port", api_port, 1, kMaxPort, "For the HTTPS API (default: 7401)")
-        .add_number("--solve-slots", solve_slot_count, 1, 1024, "Concurrent solves of each node")
+        .add_number("--solve-slots", solve_slot_count, 0, 1024, "Concurrent solves of each node")
         .add_flag("--allow-job-code", allows_job_code,
                   "Let every holder of the token run models of their own")
         .add_option("--cluster-id", cluster_id,

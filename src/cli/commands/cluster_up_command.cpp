@@ -5,11 +5,11 @@
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
 #include "common/limits.h"
+#include "daemon/daemon_config.h"
 
 namespace parareal::cli {
 namespace {
 
-constexpr int kMaxSolveSlotCount = 1024;
 constexpr int kMaxHeartbeatIntervalMs = 60'000;
 constexpr double kMaxCostScale = 1000;
 
@@ -34,7 +34,8 @@ nlohmann::json format_cluster(const LocalCluster& cluster) {
     document["nodes"].push_back({{"name", node.name},
                                  {"pid", pid ? nlohmann::json(*pid) : nlohmann::json()},
                                  {"ready", is_ready(cluster, node)},
-                                 {"api_url", node.get_api_url()},
+                                 {"address", node.get_address()},
+{"api_url", node.get_api_url()},
                                  {"data_directory", node.get_data_directory()},
                                  {"config", node.get_config_path()},
                                  {"log", node.get_process().get_log_path()}});
@@ -51,7 +52,7 @@ struct ClusterUpCommand {
     command.add_required("--directory", directory, "Holds the nodes' configuration, data and logs")
         .add_number("--nodes", options.node_count, 1, kMaxNodeCount,
                     "Node processes (default: as before, or 4)")
-        .add_number("--solve-slots", settings.solve_slot_count, 1, kMaxSolveSlotCount,
+        .add_number("--solve-slots", settings.solve_slot_count, 0, kMaxSolveSlotCount,
                     "Concurrent solves of each new node (default: 1)")
         .add_option("--cost-scale", settings.cost_scales,
                     "Factors for the artificial cost, comma-separated; the nodes take them in turn")
