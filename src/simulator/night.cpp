@@ -9,6 +9,7 @@
 #include "forecast/forecast.h"
 #include "simulator/client_requests.h"
 #include "simulator/lasting_faults.h"
+#include "simulator/night_fleet.h"
 #include "simulator/night_jobs.h"
 #include "simulator/run_recorder.h"
 #include "simulator/simulated_cluster.h"
@@ -21,6 +22,8 @@ constexpr int kTimelineLength = 20;
 constexpr double kSamplesPerSolve = 2;
 // The night fails if no run accepts a slice for this many fine solves plus heartbeat intervals.
 constexpr double kStallTimeout = 100;
+// In heartbeat intervals. The roster must have forgotten the compute nodes after it.
+constexpr int kShrinkTimeout = 120;
 
 ModelCosts make_model_costs(const NightOptions& options) {
   constexpr double kCyclesPerRun = 4;
@@ -46,11 +49,11 @@ class Night {
         size_scale_(options.state_size_mb * 1e6 / jobs[0].problem().state_size_bytes()),
         solve_s_(options.step_cost_us * 1e-6 * options.step_count / options.slice_count),
         cluster_(references, make_cluster_options()),
-        loop_(cluster_.get_loop()) {}
+        loop_(cluster_.get_loop()),
+        fleet_(cluster_, options, make_machine_properties()) {}
 
   Result<NightResult> run() {
-    add_nodes();
-    cluster_.wait_until_formed();
+    fleet_.form_cluster();
     inject_lasting_faults();
     start_time_ = loop_.get_time();
     if (options_.should_measure_traffic) {
@@ -59,19 +62,23 @@ class Night {
       });
     }
     for (size_t index = 0; index < jobs_.size(); ++index) schedule_submission(index);
-    loop_.schedule(from_seconds(options_.event_time_s), [this] { inject_faults(); });
+    fleet_.start_night(get_serial_work_s());
     wait_for_runs();
+    if (!loop_.get_violation()) {
+      summarize_runs();
+      summarize_nodes();
+      if (options_.should_shrink) check_shrink();
+    }
     if (loop_.get_violation()) {
       return make_error(ErrorCode::kModelFailure, "at {:.0f} s: {}", get_elapsed_s(),
                         *loop_.get_violation());
     }
-    summarize_runs();
-    summarize_nodes();
     return result_;
   }
 
  private:
   double get_elapsed_s() const { return to_seconds(loop_.get_time() - start_time_); }
+  double get_serial_work_s() const { return jobs_.size() * options_.slice_count * solve_s_; }
 
   ClusterOptions make_cluster_options() const {
     ClusterOptions options{.seed = options_.seed, .log_file = options_.log_file};
@@ -83,25 +90,12 @@ class Night {
     return options;
   }
 
-  // Speeds are evenly spaced, and assigned in random order.
-  void add_nodes() {
-    const double slowest_speed = 2 / (1 + options_.speed_spread);
-    std::vector<double> speeds;
-    for (int index = 0; index < options_.node_count; ++index) {
-      const double rank = (index + 0.5) / options_.node_count;
-      speeds.push_back(slowest_speed * (1 + (options_.speed_spread - 1) * rank));
-      std::swap(speeds.back(), loop_.get_random().draw_element(speeds));
-    }
-    for (const double speed : speeds) {
-      cluster_.add_node(
-          {.machine = {
-               .speed = speed,
-               .sync_duration = from_seconds(options_.sync_duration_ms * 1e-3),
-               .blob_byte_cost_s =
-                   options_.state_cpu_cost_ms * 1e-3 / jobs_[0].problem().state_size_bytes(),
-               .gang_costs = {from_seconds(options_.exchange_ms * 1e-3), options_.wait_share,
-                              from_seconds(options_.link_ms * 1e-3), options_.coarse_factor}}});
-    }
+  MachineProperties make_machine_properties() const {
+    return {.sync_duration = from_seconds(options_.sync_duration_ms * 1e-3),
+            .blob_byte_cost_s =
+                options_.state_cpu_cost_ms * 1e-3 / jobs_[0].problem().state_size_bytes(),
+            .gang_costs = {from_seconds(options_.exchange_ms * 1e-3), options_.wait_share,
+                           from_seconds(options_.link_ms * 1e-3), options_.coarse_factor}};
   }
 
   void schedule_submission(size_t index) {
@@ -152,31 +146,33 @@ class Night {
     }
   }
 
-  void inject_faults() {
-    const auto draw_running_node = [this]() -> SimulatedNode& {
-      while (true) {
-        SimulatedNode& node = loop_.get_random().draw_element(cluster_.get_nodes());
-        if (node.is_running() && !node.is_paused()) return node;
-      }
-    };
-    for (int count = std::lround(options_.killed_share * options_.node_count); count > 0; --count) {
-      draw_running_node().crash(CrashKind::kPowerLoss);
-    }
-    for (int count = std::lround(options_.paused_share * options_.node_count); count > 0; --count) {
-      draw_running_node().pause();
+  void check_shrink() {
+    fleet_.destroy_compute_nodes();
+    loop_.run_for(kShrinkTimeout * cluster_.get_options().heartbeat_interval);
+    const int64_t member_count = cluster_.get_nodes().front().get_statistics().member_count;
+    loop_.require(member_count == options_.storage_node_count,
+                  "member_count={} after the shrink; expected {}", member_count,
+                  options_.storage_node_count);
+    for (const pb::RunStatus& status : statuses_) {
+      const pb::RunStatus run =
+          cluster_.execute_request(cluster_.get_nodes().front(), make_get_request(status.run_id()))
+              .run();
+      loop_.require(run.state() == pb::RUN_STATE_COMPLETE && run.degraded_slice_count() == 0,
+                    "run {} has state={} and degraded_slice_count={} after the shrink",
+                    status.run_id(), static_cast<int>(run.state()), run.degraded_slice_count());
     }
   }
 
   void wait_for_runs() {
-    const double timeout_s = kStallTimeout * (solve_s_ + options_.heartbeat_interval_s);
+    const double timeout_s = kStallTimeout * (solve_s_ + options_.heartbeat_interval_s) +
+                             options_.return_delay_s.value_or(0) + options_.join_period_s;
     while (complete_count_ < jobs_.size() && !loop_.get_violation()) {
       double work_s = 0;
       for (const SimulatedNode& node : cluster_.get_nodes()) {
         work_s += node.get_processor().get_completed_work_s();
       }
       work_samples_s_.push_back(work_s);
-      result_.peak_stored_state_count =
-          std::max(result_.peak_stored_state_count, count_stored_states_per_slice());
+      record_disk_usage();
       forecast_samples_s_.push_back(predict_makespan_s());
       loop_.run_for(from_seconds(solve_s_ / kSamplesPerSolve));
       loop_.require(get_elapsed_s() - progress_time_s_ < timeout_s,
@@ -184,13 +180,20 @@ class Night {
     }
   }
 
-  double count_stored_states_per_slice() {
-    double size_bytes = 0;
+  void record_disk_usage() {
+    double total_bytes = 0;
     for (SimulatedNode& node : cluster_.get_nodes()) {
+      double size_bytes = 0;
       for (const auto& [digest, blob] : node.get_disk().get_image().blobs)
         size_bytes += blob.size_bytes;
+      total_bytes += size_bytes;
+      if (node.get_config().role != pb::NODE_ROLE_COMPUTE) continue;
+      result_.peak_compute_disk_mb =
+          std::max(result_.peak_compute_disk_mb, 1e-6 * size_scale_ * size_bytes);
     }
-    return size_bytes / jobs_[0].problem().state_size_bytes() / jobs_.size() / options_.slice_count;
+    result_.peak_stored_state_count = std::max(
+        result_.peak_stored_state_count,
+        total_bytes / jobs_[0].problem().state_size_bytes() / jobs_.size() / options_.slice_count);
   }
 
   // NaN until every active run has timed a solve.
@@ -205,7 +208,7 @@ class Night {
     const auto node = std::ranges::find_if(cluster_.get_nodes(), &SimulatedNode::is_running);
     if (inputs.empty() || node == cluster_.get_nodes().end()) return std::nan("");
     const std::vector<RunForecast> runs =
-        compute_forecast(inputs, options_.node_count, node->get_cost_snapshot());
+        compute_forecast(inputs, fleet_.count_live_slots(), node->get_cost_snapshot());
     if (!std::ranges::all_of(runs, &RunForecast::is_measured)) return std::nan("");
     return get_elapsed_s() + get_makespan_s(runs);
   }
@@ -216,16 +219,18 @@ class Night {
       result_.makespan_s = std::max(result_.makespan_s, run.submission_time_s + run.duration_s);
       result_.work_ratio += run.work_ratio / jobs_.size();
     }
-    const double capacity_s = result_.makespan_s * options_.node_count;
-    result_.utilization =
-        result_.work_ratio * jobs_.size() * options_.slice_count * solve_s_ / capacity_s;
+    const double capacity_s = fleet_.integrate_capacity_s(result_.makespan_s);
+    result_.live_floor_s = fleet_.compute_live_floor_s(get_serial_work_s());
+    result_.replacement_count = fleet_.get_replacement_count();
+    result_.utilization = result_.work_ratio * get_serial_work_s() / capacity_s;
     result_.busy_share = work_samples_s_.back() / capacity_s;
     const size_t stride = (work_samples_s_.size() + kTimelineLength - 1) / kTimelineLength;
     for (size_t index = stride; index < work_samples_s_.size(); index += stride) {
       result_.forecast_timeline_s.push_back(forecast_samples_s_[index - stride]);
       result_.busy_share_timeline.push_back(
-          (work_samples_s_[index] - work_samples_s_[index - stride]) * kSamplesPerSolve /
-          (stride * solve_s_ * options_.node_count));
+          (work_samples_s_[index] - work_samples_s_[index - stride]) /
+          (fleet_.integrate_capacity_s(index * solve_s_ / kSamplesPerSolve) -
+           fleet_.integrate_capacity_s((index - stride) * solve_s_ / kSamplesPerSolve)));
     }
   }
 
@@ -253,6 +258,7 @@ class Night {
   double solve_s_;
   SimulatedCluster cluster_;
   EventLoop& loop_;
+  NightFleet fleet_;
   Instant start_time_{0};
   size_t complete_count_ = 0;
   double progress_time_s_ = 0;

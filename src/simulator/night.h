@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdio>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct NightOptions {
   int run_count = 40;
   // DN, AN, DNW or ANW for every run; empty for the standard mix of 12, 14, 6 and 8 in 40.
   std::string case_name;
+  // Draws each run's physics, time step and tolerance as the mixed night of benchmarks/night does.
+  bool is_mixed = false;
   std::string schedule = "throughput";
   std::vector<std::string> scheme_options;  // Each is KEY=VALUE of a job's [scheme] table.
   std::vector<std::string> model_options;   // Likewise of its [model] table.
@@ -31,9 +34,23 @@ struct NightOptions {
 
   // The ratio of the fastest node's speed to the slowest's. The mean is 1.
   double speed_spread = 1;
+  std::vector<int> slot_counts{1};  // The nodes take them in turn.
+  // If positive, only so many of the nodes are storage nodes, and only the others leave.
+  int storage_node_count = 0;
+  std::optional<int> storage_slot_count;
+  // If positive, the compute nodes join at random times up to this long after the submissions.
+  double join_period_s = 0;
+  // The share of the nodes that are replaced, at random times before the floor of the whole fleet.
+  double replaced_share = 0;
+  double notice_share = 0.5;  // Of those. They get SIGTERM `notice_s` before they vanish.
+  double notice_s = 30;
+  double replacement_delay_s = 0;
   // The shares of the nodes that die or freeze for good at `event_time_s`.
   double killed_share = 0;
   double paused_share = 0;
+  std::optional<double> return_delay_s;  // Until new nodes replace the killed ones.
+  // Destroys all compute nodes after the last run, and checks that nothing is lost.
+  bool should_shrink = false;
   // The shares of the links, and of the nodes' workers, that have a defect all night.
   double broken_link_share = 0;
   double faulty_node_share = 0;
@@ -78,8 +95,10 @@ struct NightRun {
 struct NightResult {
   std::vector<NightRun> runs;
   double makespan_s = 0;
+  double live_floor_s = 0;  // The time in which the live slots could do the runs' serial work.
+  int replacement_count = 0;
   double work_ratio = 0;  // The mean over the runs.
-  // The certified work, and all work that was done, as shares of nodes x makespan.
+  // The certified work, and all work that was done, as shares of the live capacity.
   double utilization = 0;
   double busy_share = 0;
   // For each of about 20 equal intervals: its busy share, and the makespan that src/forecast
@@ -88,7 +107,8 @@ struct NightResult {
   std::vector<double> forecast_timeline_s;
   // The largest total of all disks, in states per slice.
   double peak_stored_state_count = 0;
-  NodeStatistics statistics;  // The totals of the surviving nodes.
+  double peak_compute_disk_mb = 0;  // Of any one compute node.
+  NodeStatistics statistics;        // The totals of the surviving nodes.
   NetworkStatistics network;
   TrafficSummary traffic;  // Empty without should_measure_traffic.
   std::vector<std::string> warnings;

@@ -49,8 +49,10 @@ Result<void> write_recording(const InProcessRun& run, const std::filesystem::pat
   return {};
 }
 
-Result<InProcessRun> load_run(const pb::Problem& problem,
-                              const std::filesystem::path& cache_directory, int thread_count) {
+Result<InProcessRun> load_run(pb::Problem problem, const std::filesystem::path& cache_directory,
+                              int thread_count) {
+  // A simulated input is only a digest and a size, on which no result depends.
+  problem.mutable_model()->clear_inputs();
   const std::filesystem::path path = cache_directory / format_hex(compute_problem_digest(problem));
   if (std::optional<InProcessRun> run = read_recording(path)) return std::move(*run);
   InProcessOptions options;

@@ -73,6 +73,12 @@ int run_night_command(const NightOptions& options) {
              night->event_count);
   if (options.should_measure_traffic) print_traffic(night->traffic);
   fmt::print("peak storage {:.1f} states per slice\n", night->peak_stored_state_count);
+  if (options.storage_node_count > 0) {
+    fmt::print("{} nodes replaced, peak disk of a compute node {:.0f} MB\n",
+               night->replacement_count, night->peak_compute_disk_mb);
+  }
+  fmt::print("live floor {:.3f} h, makespan / live floor {:.3f}\n", night->live_floor_s / kHourS,
+             night->makespan_s / night->live_floor_s);
   fmt::print("makespan {:.3f} h, W {:.3f}, utilization {:.3f}, busy {:.3f}\n",
              night->makespan_s / kHourS, night->work_ratio, night->utilization, night->busy_share);
   return 0;
@@ -100,6 +106,8 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
   command.add_option("--runs", options.run_count)->check(CLI::PositiveNumber);
   command.add_option("--case", options.case_name, "One case instead of the standard mix")
       ->check(CLI::IsMember({"DN", "AN", "DNW", "ANW"}));
+  command.add_flag("--mixed", options.is_mixed, "Random physics and tolerances, and some inputs")
+      ->excludes("--case");
   command.add_option("--schedule", options.schedule)->check(is_schedule);
   command.add_option("--scheme", options.scheme_options, "KEY=VALUE of the [scheme] table");
   command.add_option("--model", options.model_options, "KEY=VALUE of the [model] table");
@@ -121,12 +129,39 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
       ->check(CLI::PositiveNumber);
 }
 
-void add_night_cluster_options(CLI::App& command, NightOptions& options) {
-  const CLI::Range is_minority(0.0, 0.4);
-  command.add_option("--nodes", options.node_count)->check(CLI::Range(2, 2048));
+void add_night_fleet_options(CLI::App& command, NightOptions& options) {
+  const CLI::Range is_share(0.0, 1.0);
+  command.add_option("--nodes", options.node_count, "Of both roles")->check(CLI::Range(2, 2048));
+  command.add_option("--slots", options.slot_counts, "The nodes take these counts in turn")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 1024));
   command.add_option("--speed-spread", options.speed_spread, "Fastest / slowest; the mean is 1")
       ->check(CLI::Range(1.0, 100.0));
-  command.add_option("--killed-share", options.killed_share)->check(is_minority);
+  CLI::Option* roles = command
+                           .add_option("--storage-nodes", options.storage_node_count,
+                                       "The others are compute nodes, and only they leave")
+                           ->check(CLI::Range(2, 2048));
+  const auto add_quantity = [&](const char* name, auto& value, const char* description) {
+    return command.add_option(name, value, description)
+        ->check(CLI::NonNegativeNumber)
+        ->needs(roles);
+  };
+  add_quantity("--storage-slots", options.storage_slot_count, "Of each storage node");
+  add_quantity("--join-period-s", options.join_period_s,
+               "Compute nodes join after the submissions");
+  add_quantity("--replaced-share", options.replaced_share, "Of the compute nodes, in the night");
+  add_quantity("--notice-share", options.notice_share, "Of those: SIGTERM first")->check(is_share);
+  add_quantity("--notice-s", options.notice_s, "From SIGTERM until the machine vanishes");
+  add_quantity("--replacement-delay-s", options.replacement_delay_s, "Until the next one starts");
+  command.add_option("--killed-share", options.killed_share)->check(is_share);
+  add_quantity("--return-delay-s", options.return_delay_s, "Until the killed nodes are replaced");
+  command
+      .add_flag("--shrink", options.should_shrink, "Finally destroy all compute nodes, and check")
+      ->needs(roles);
+}
+
+void add_night_cluster_options(CLI::App& command, NightOptions& options) {
+  const CLI::Range is_minority(0.0, 0.4);
   command.add_option("--paused-share", options.paused_share)->check(is_minority);
   command.add_option("--broken-link-share", options.broken_link_share)->check(is_minority);
   command.add_option("--faulty-node-share", options.faulty_node_share)->check(is_minority);
@@ -179,6 +214,7 @@ int run_command(int argument_count, char** arguments) {
   night_options.thread_count = core_count;
   CLI::App& night = *app.add_subcommand("night", "Predict the standard night");
   add_night_job_options(night, night_options);
+  add_night_fleet_options(night, night_options);
   add_night_cluster_options(night, night_options);
 
   CLI11_PARSE(app, argument_count, arguments);

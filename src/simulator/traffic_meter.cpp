@@ -10,6 +10,9 @@
 namespace parareal::simulator {
 
 void TrafficMeter::record_message(const NetworkMessage& message, Instant time) {
+  // Nodes can join later.
+  senders_.resize(std::max<size_t>(senders_.size(),
+                                   std::max(message.source_index, message.destination_index) + 1));
   Sender& sender = senders_.at(message.source_index);
   sender.last_message_times.resize(senders_.size(), kDistantPast);
   const Instant previous_time =
@@ -32,7 +35,7 @@ void TrafficMeter::record_message(const NetworkMessage& message, Instant time) {
 }
 
 TrafficSummary TrafficMeter::summarize_traffic(double duration_s) const {
-  const double node_time_s = duration_s * senders_.size();
+  const double node_time_s = duration_s * node_count_;
   TrafficSummary summary;
   for (const auto& [body_case, volume] : volumes_by_body_case_) {
     summary.rates_by_body_name[get_body_name(body_case)] = {

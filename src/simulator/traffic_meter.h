@@ -25,7 +25,7 @@ struct TrafficSummary {
 
 class TrafficMeter {
  public:
-  explicit TrafficMeter(int node_count) : senders_(node_count) {}
+  explicit TrafficMeter(int node_count) : node_count_(node_count), senders_(node_count) {}
 
   void record_message(const NetworkMessage& message, Instant time);
   TrafficSummary summarize_traffic(double duration_s) const;
@@ -38,6 +38,7 @@ class TrafficMeter {
     int peer_count = 0;  // In that period.
   };
 
+  int node_count_;
   std::vector<Sender> senders_;
   std::map<int, TrafficVolume> volumes_by_body_case_;
   int64_t peer_period_count_ = 0;

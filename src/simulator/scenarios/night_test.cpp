@@ -43,6 +43,34 @@ TEST_F(NightTest, FaultsAndUnequalSpeedsDoNotChangeTheCertifiedWork) {
   EXPECT_GT(night.statistics.takeover_total, 0);
 }
 
+TEST_F(NightTest, LiveFloorIntegratesTheCapacityThatWasAlive) {
+  options_.storage_node_count = 6;
+  options_.storage_slot_count = 0;
+  options_.slot_counts = {2};
+  options_.killed_share = 0.5;
+  const NightResult night = *run_night(options_);
+  // 40 slots do 40,000 s of the 54,000 s before the loss, and 20 slots the rest.
+  EXPECT_NEAR(night.live_floor_s, 1700, 1e-6);
+  EXPECT_GT(night.makespan_s, night.live_floor_s);
+}
+
+TEST_F(NightTest, MixedNightSurvivesJoinsReplacementsABurstAndTheShrink) {
+  options_.is_mixed = true;
+  const double expected_work_ratio = run_night(options_)->work_ratio;
+  options_.storage_node_count = 3;
+  options_.slot_counts = {1, 2};
+  options_.speed_spread = 3;
+  options_.heartbeat_interval_s = 10;
+  options_.join_period_s = 100;
+  options_.replaced_share = 1;
+  options_.killed_share = 1;
+  options_.return_delay_s = 900;
+  options_.should_shrink = true;
+  const NightResult night = *run_night(options_);
+  EXPECT_EQ(night.work_ratio, expected_work_ratio);
+  EXPECT_GT(night.replacement_count, 5);
+}
+
 TEST_F(NightTest, DelayedFirstPacketsCauseNoWarning) {
   options_.node_count = 40;
   options_.step_cost_us = 50000;
