@@ -512,6 +512,7 @@ components:
         api_url: { type: string }
         address: { type: string }
         failure_domain: { type: string }
+        role: { enum: [storage, compute] }
         alive: { type: boolean }
         mode: { $ref: "#/components/schemas/NodeMode" }
         mode_version: { type: integer, description: Increases by some amount with each drain or resume. }

@@ -8,6 +8,7 @@
 #include "job/certificate_json.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "protocol/core/node_config.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
 #include "scheme/selection/model_id.h"
@@ -217,6 +218,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
          {"api_url", member.api_url()},
          {"address", member.address()},
          {"failure_domain", member.failure_domain()},
+         {"role", get_choice_name(kNodeRoleNames, member.role())},
          {"alive", member.is_alive()},
          {"mode", get_choice_name(kNodeModeNames, member.mode())},
          {"mode_version", member.mode_version()},

@@ -191,7 +191,8 @@ class Daemon {
   }
 
   void start_workers() {
-    worker_directories_.emplace(get_temporary_root(), get_node_key(config_.node.name, config_.data_directory),
+    worker_directories_.emplace(get_temporary_root(),
+                                get_node_key(config_.node.name, config_.data_directory),
                                 transfer_loop_.get_executor());
     WorkerPoolOptions options{
         .command = {.directories = &*worker_directories_,
@@ -256,7 +257,8 @@ class Daemon {
   }
 
   Result<void> start_transport() {
-    TransportOptions options{.advertised_address = config_.node.address, .join_settings = format_join_settings(config_)};
+    TransportOptions options{.advertised_address = config_.node.address,
+                             .join_settings = format_join_settings(config_)};
     // A long heartbeat interval declares a slow network or an overloaded host.
     const auto scale =
         std::max(1.0, config_.node.heartbeat_interval / std::chrono::duration<double>(1));
@@ -338,10 +340,13 @@ class Daemon {
       return host_->get_trace().get_busy_seconds() +
              host_->get_gang_statistics().reserved_seconds_total;
     };
-    idle_monitor_.emplace(event_loop_, std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)), get_slot_time_s, [this] {
-      exit_status_.reason = fmt::format("stopping: no work for idle_timeout_s={}", config_.idle_timeout_s);
-      raise(SIGTERM);
-    });
+    idle_monitor_.emplace(
+        event_loop_, std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)),
+        get_slot_time_s, [this] {
+          exit_status_.reason =
+              fmt::format("stopping: no work for idle_timeout_s={}", config_.idle_timeout_s);
+          raise(SIGTERM);
+        });
   }
 
   // The file is fsynced before the roster rows of the same event.

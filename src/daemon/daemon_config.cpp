@@ -134,7 +134,8 @@ bool is_unexpanded_path(const std::string& path) {
   return std::regex_search(path, std::regex(R"(^~|\$[A-Za-z_{(])"));
 }
 
-Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys, const std::filesystem::path& directory) {
+Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
+                                        const std::filesystem::path& directory) {
   JsonReader reader(keys, "the configuration");
   DaemonConfig config;
   config.node.name = read_name(reader, "name");
@@ -145,7 +146,8 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys, const std::f
   read_addresses(reader, config);
   // A model may change its worker's working directory, so every path is made absolute.
   read_paths(reader, std::filesystem::absolute(directory), config);
-  config.node.solve_slot_count = static_cast<int>(reader.get_integer("solve_slots", 1, kMaxSolveSlotCount, 1));
+  config.node.solve_slot_count =
+      static_cast<int>(reader.get_integer("solve_slots", 1, kMaxSolveSlotCount, 1));
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);
@@ -158,6 +160,8 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys, const std::f
   config.log_level = static_cast<LogLevel>(
       reader.get_choice("log_level", kLogLevelNames, static_cast<int>(LogLevel::kInfo)));
   config.idle_timeout_s = reader.get_number("idle_timeout_s", 0.1, 1e8, 0);
+  if (config.idle_timeout_s > 0 && config.node.role != pb::NODE_ROLE_COMPUTE)
+    reader.refuse_value("idle_timeout_s", "this key only with role = \"compute\"");
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   return config;

@@ -37,7 +37,8 @@ struct DaemonConfig {
 };
 
 // The paths in `keys` are relative to `directory`. Call set_config_file next.
-Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys, const std::filesystem::path& directory);
+Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
+                                        const std::filesystem::path& directory);
 // Also sets the paths of the files that the node writes beside it.
 void set_config_file(DaemonConfig& config, const std::filesystem::path& path);
 // `text` is the content of the file at `path`, to whose directory its paths are relative.

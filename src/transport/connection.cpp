@@ -48,7 +48,8 @@ asio::awaitable<void> start_tls(LinkContext& context, TlsStream& stream, TlsStre
 
 }  // namespace
 
-asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls_context, Address address,
+asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls_context,
+                                                           Address address,
                                                            std::chrono::milliseconds timeout) {
   const auto executor = co_await asio::this_coro::executor;
   const auto endpoints = co_await resolve_address(address);
@@ -58,8 +59,7 @@ asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls
     if (socket.open(endpoint.protocol(), error)) continue;
     // Otherwise the ephemeral port could keep a restarting node on this host from listening.
     socket.set_option(tcp::socket::reuse_address(true));
-    auto stream =
-        std::make_shared<TlsStream>(std::move(socket), tls_context.create_session());
+    auto stream = std::make_shared<TlsStream>(std::move(socket), tls_context.create_session());
     stream->set_idle_timeout(timeout);
     co_await stream->get_socket().async_connect(endpoint,
                                                 asio::redirect_error(asio::use_awaitable, error));
@@ -71,8 +71,8 @@ asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls
 asio::awaitable<std::shared_ptr<TlsStream>> connect_to_peer(LinkContext& context,
                                                             std::string address, Channel channel) {
   const Address parsed_address = get_or_throw(parse_address(address));
-  const auto stream =
-      co_await connect_socket(context.tls_context, parsed_address, context.options.link_timeout / 2);
+  const auto stream = co_await connect_socket(context.tls_context, parsed_address,
+                                              context.options.link_timeout / 2);
   co_await start_tls(context, *stream, TlsStream::Role::kClient);
   std::string frame;
   append_frame(format_hello({channel, context.options.advertised_address}), frame);

@@ -12,7 +12,8 @@
 namespace parareal {
 
 // Connects without starting TLS.
-asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls_context, Address address,
+asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(const TlsContext& tls_context,
+                                                           Address address,
                                                            std::chrono::milliseconds timeout);
 
 // Connects, authenticates the peer and queues the hello for the next flush.

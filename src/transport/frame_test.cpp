@@ -18,7 +18,7 @@ TEST(FrameTest, HelloHasTheDocumentedBytes) {
 
 TEST(FrameTest, MalformedHelloIsRefused) {
   for (const std::string& payload :
-       {""s, "PRRL\x03\0"s, "HTTP\x03\0\x01x:1"s, "PRRL\x03\0\x04x:1"s, "PRRL\x03\0\x01x"s}) {
+       {""s, "PRRL\x03\0"s, "HTTP\x03\0\x01x:1"s, "PRRL\x03\0\x05x:1"s, "PRRL\x03\0\x01x"s}) {
     EXPECT_FALSE(parse_hello(payload)) << payload;
   }
 }

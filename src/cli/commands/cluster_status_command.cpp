@@ -5,8 +5,8 @@
 namespace parareal::cli {
 namespace {
 
-const char* get_health(const nlohmann::json& node) {
-  if (!node.at("alive")) return "dead";
+std::string get_health(const nlohmann::json& node) {
+  if (!node.at("alive")) return node.value("role", "") == "compute" ? "departed" : "dead";
   return node.contains("model_faults") || node.value("bad_links", false) ? "faulty" : "alive";
 }
 
@@ -35,6 +35,7 @@ std::vector<std::string> format_row(const nlohmann::json& node) {
   return {node.at("name"),
           get_health(node),
           node.at("mode"),
+          node.value("role", "storage"),
           node.at("failure_domain"),
           node.at("solve_slots").dump(),
           fmt::format("{:.0f}%", 100 * node.at("load").get<double>()),
@@ -53,11 +54,11 @@ struct ClusterStatusCommand {
     const Result<nlohmann::json> cluster = (*client)->call("GET", "/v1/cluster");
     RETURN_IF_ERROR(cluster);
     std::vector<std::vector<std::string>> rows{
-        {"NAME", "HEALTH", "MODE", "FAILURE DOMAIN", "SLOTS", "LOAD", "FREE DISK", "API"}};
+        {"NAME", "HEALTH", "MODE", "ROLE", "FAILURE DOMAIN", "SLOTS", "LOAD", "FREE DISK", "API"}};
     std::string faults;
     for (const nlohmann::json& node : cluster->at("nodes")) {
       rows.push_back(format_row(node));
-      faults += format_faults(node);
+      if (get_health(node) != "departed") faults += format_faults(node);
     }
     print_result(*cluster, format_table(rows) + faults);
     return ExitCode::kSuccess;

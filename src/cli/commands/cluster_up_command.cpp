@@ -35,7 +35,7 @@ nlohmann::json format_cluster(const LocalCluster& cluster) {
                                  {"pid", pid ? nlohmann::json(*pid) : nlohmann::json()},
                                  {"ready", is_ready(cluster, node)},
                                  {"address", node.get_address()},
-{"api_url", node.get_api_url()},
+                                 {"api_url", node.get_api_url()},
                                  {"data_directory", node.get_data_directory()},
                                  {"config", node.get_config_path()},
                                  {"log", node.get_process().get_log_path()}});

@@ -13,14 +13,15 @@ constexpr size_t kNodeKeyDigitCount = 12;
 
 }  // namespace
 
-std::filesystem::path WorkerDirectories::get_node_prefix(const std::filesystem::path& parent, std::string_view node_key) {
-  return parent / ("parareal-" + format_hex(compute_digest(node_key)).substr(0, kNodeKeyDigitCount));
+std::filesystem::path WorkerDirectories::get_node_prefix(const std::filesystem::path& parent,
+                                                         std::string_view node_key) {
+  return parent /
+         ("parareal-" + format_hex(compute_digest(node_key)).substr(0, kNodeKeyDigitCount));
 }
 
 WorkerDirectories::WorkerDirectories(const std::filesystem::path& parent, std::string_view node_key,
                                      boost::asio::any_io_executor file_executor)
-    : node_prefix_(get_node_prefix(parent, node_key)),
-      file_executor_(std::move(file_executor)) {
+    : node_prefix_(get_node_prefix(parent, node_key)), file_executor_(std::move(file_executor)) {
   remove_scratch_directories(node_prefix_);
 }
 

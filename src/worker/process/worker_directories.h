@@ -12,7 +12,8 @@ namespace parareal {
 class WorkerDirectories {
  public:
   // The path of each directory of the node begins with it.
-  static std::filesystem::path get_node_prefix(const std::filesystem::path& parent, std::string_view node_key);
+  static std::filesystem::path get_node_prefix(const std::filesystem::path& parent,
+                                               std::string_view node_key);
 
   // `node_key` is the same after a restart, and differs between nodes that share `parent`. The
   // constructor and the destructor remove all of this node's directories, and block.
