@@ -73,10 +73,15 @@ void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
     const Digest& digest = blob.request.digest();
     if (blob.request.expiry_saved_count() == 0 || !blobs_.is_pinned(run_id_, digest))
       unlisted_digests.erase(digest);
+    const bool may_have_file =
+        departure_.are_silent || blobs_.contains(digest) || blobs_.is_unreadable(digest);
     if (!departure_.are_lost() && blob.has_listed_copies &&
         std::ranges::any_of(blob.request.source_names(), is_leaving)) {
       ++reference_count_;
-    } else if (departure_.are_silent || blobs_.contains(digest) || blobs_.is_unreadable(digest)) {
+      // The reference may last until the blob is recomputed.
+      if (!may_have_file) queued_blobs_.push_back(std::move(blob));
+    } else if (may_have_file || (departure_.is_removal && blob.request.source_names().empty())) {
+      // Only its recomputation proves that the remaining nodes can restore a blob without copies.
       queued_blobs_.push_back(std::move(blob));
     }
   }
@@ -148,6 +153,7 @@ pb::CopyRequest RunCopyCheck::make_request(const Verification& verification,
     // A node that is listed as a source only verifies its copy.
     auto& names = *request.mutable_source_names();
     names.erase(std::remove(names.begin(), names.end(), recipient_name), names.end());
+    request.set_is_awaited(true);
     return request;
   }
   request.clear_start_state();
@@ -181,10 +187,10 @@ std::string RunCopyCheck::find_candidate(Verification& verification,
     std::string name = find_first(verification.blob.request.source_names());
     if (!name.empty()) return name;
     // The record's repair places a slice's copies, but lost nodes can block that until their
-    // removal.
+    // removal, and it recomputes a blob without a witness only in the background.
     if (!verification.blob.has_listed_copies) {
       verification.phase = Phase::kSpareNodes;
-    } else if (departure_.are_lost()) {
+    } else if (departure_.are_lost() || excluded_domains.empty()) {
       verification.phase = Phase::kRecomputation;
       verification.called_names.clear();
       obstacle_ = DepartureObstacle::kMissingCopy;

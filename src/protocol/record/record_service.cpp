@@ -235,7 +235,7 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
     information.set_is_sender_caught_up(context_.is_caught_up);
     information.set_starts_hash(context_.membership.hash_starts());
   }
-  const RecordReplica* replica = find_replica(query.run_id());
+  RecordReplica* replica = find_replica(query.run_id());
   if (!replica) return false;
   const RecordState& state = replica->get_state();
   if (!is_created(state.get_summary())) {
@@ -248,6 +248,11 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
   reply.mutable_progress()->set_saved_count(replica->get_confirmed_count());
   *information.mutable_holders() = state.get_summary().holders();
   const pb::RunQuery& run_query = query.run_query();
+  // A holder that receives no reports would answer every poll with an outdated count.
+  if (run_query.has_submitted_at_ms() && state.get_summary().state() == pb::RUN_STATE_RUNNING &&
+      replica->get_confirmed_count() < state.get_saved_count()) {
+    replica->confirm_in_batch([](std::optional<int>) {});
+  }
   if (run_query.include_register()) *information.mutable_decided() = state.get_register();
   if (run_query.include_saved_slices()) {
     add_saved_slices(state, query, information);

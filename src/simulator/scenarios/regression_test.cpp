@@ -286,5 +286,31 @@ TEST_P(LostRecordTest, RunFailsExplicitlyIfItsLatestRegisterIsOnNoDisk) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutRegister, LostRecordTest, testing::Bool());
 
+// A former owner solves its slice until a poll shows that it is saved.
+TEST(RegressionTest, EveryHolderAnswersRepeatedPollsWithTheSavedCount) {
+  Scenario scenario({.problem = {.tolerance = 0}, .solve_duration = 60s});
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  std::optional<NetworkMessage> poll;
+  std::map<int, int> saved_counts;  // By node index.
+  network.set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.run_query().has_submitted_at_ms() && !poll) poll = message;
+    if (poll && envelope.is_reply() && envelope.call_id() == parse_envelope(*poll).call_id())
+      saved_counts[message.source_index] = envelope.progress().saved_count();
+  });
+  scenario.submit_job();
+  // A status request would update the holder that answers it.
+  scenario.get_loop().run_for(150s);
+  ASSERT_TRUE(poll.has_value());
+  for (int index = 0; index < 5; ++index) {
+    if (index == poll->source_index) continue;
+    for (int count = 0; count < 2; ++count) {
+      scenario.get_node(index).receive_message(poll->bytes);
+      scenario.get_loop().run_for(1s);
+    }
+    EXPECT_EQ(saved_counts[index], 2) << "node_index=" << index;
+  }
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -244,6 +244,45 @@ TEST(RemovalTest, NodeWithTheLastIntactOutputIsRemovedOnlyOnceThatIsCopied) {
   EXPECT_GE(count_running_copies(scenario, output.digest), 2);
 }
 
+// The nodes find the damage as they start.
+void destroy_copies(Scenario& scenario, const Digest& digest) {
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    if (!node.get_disk().has_durable_blob(digest)) continue;
+    node.crash(CrashKind::kProcess);
+    node.get_disk().corrupt_blob(digest);
+    node.start();
+  }
+}
+
+TEST(RemovalTest, RunningNodesAreRemovedOnlyOnceAnOutputWithoutCopiesIsRecomputed) {
+  Scenario scenario({.solve_duration = 50s});
+  const SavedOutput output = store_output(scenario);
+  destroy_copies(scenario, output.digest);
+  scenario.get_loop().run_for(10s);
+  ASSERT_EQ(count_running_copies(scenario, output.digest), 0);
+  wait_until_removed(scenario, output.names);
+  EXPECT_GE(count_running_copies(scenario, output.digest), 2);
+}
+
+TEST(RemovalTest, RecomputationThatARemovalAwaitsIsHedgedLikeAClientsRequest) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  std::string owner_name;
+  cluster.set_task_observer([&](const TaskStart& start) {
+    if (owner_name.empty()) owner_name = scenario.get_node(start.node_index).get_name();
+  });
+  store_run(scenario);
+  const pb::SavedSlice slice = scenario.get_status().slices(0);
+  // The restarts also discard the run's solve times, on which a shorter deadline would rest.
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kProcess);
+  cluster.get_node(owner_name).set_worker_defect(WorkerDefect::kHangs);
+  destroy_copies(scenario, slice.certificate().start_state().digest());
+  for (SimulatedNode& node : cluster.get_nodes()) node.start();
+  scenario.get_loop().run_for(10s);
+  wait_until_removed(scenario, {owner_name == "n1" ? "n2" : "n1"});
+  EXPECT_GE(count_running_copies(scenario, slice.certificate().start_state().digest()), 2);
+}
+
 TEST(RemovalTest, SilentNodeWithTheLastIntactCopyIsNotRemoved) {
   Scenario scenario({.has_input = true});
   store_run(scenario);
