@@ -26,6 +26,7 @@
 #include "host/scratch_directory.h"
 #include "job/cluster_id_key.h"
 #include "protocol/core/metadata_writer.h"
+#include "protocol/core/timing.h"
 #include "protocol/gossip/cluster_identity.h"
 #include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
@@ -42,6 +43,7 @@ namespace asio = boost::asio;
 constexpr std::chrono::seconds kLockTimeout{3};
 // Lets the last messages and responses of a retired node leave.
 constexpr std::chrono::milliseconds kRetirementDelay{500};
+constexpr std::chrono::milliseconds kHandoverPollPeriod{50};
 // Blobs leave this much of the file system to metadata and logs.
 constexpr int64_t kMinFreeBytes = int64_t{64} << 20;
 // The reserve is this node's share of kMinFreeBytes, and at least this.
@@ -114,12 +116,7 @@ class Daemon {
   }
 
   ExitStatus run() {
-    signals_.async_wait([this](boost::system::error_code, int signal_number) {
-      if (exit_status_.reason.empty()) {
-        exit_status_.reason = fmt::format("stopping on signal {}", signal_number);
-      }
-      event_loop_.stop();
-    });
+    await_signal();
     const auto work_guard = asio::make_work_guard(transfer_loop_);
     const std::jthread transfer_thread([this] {
       std::ignore = nice(kBulkNiceIncrement);  // On Linux, it affects this thread only.
@@ -363,6 +360,31 @@ class Daemon {
     });
   }
 
+  void await_signal() {
+    signals_.async_wait([this](boost::system::error_code, int signal_number) {
+      begin_handover(fmt::format("stopping on signal {}", signal_number));
+      if (signal_number != SIGTERM) return event_loop_.stop();
+      await_signal();
+    });
+  }
+
+  // Ends the daemon: a compute node once it has handed over its work, and any other at once.
+  void begin_handover(const std::string& reason) {
+    if (exit_status_.reason.empty()) exit_status_.reason = reason;
+    if (config_.node.role != pb::NODE_ROLE_COMPUTE || !host_) return event_loop_.stop();
+    if (std::exchange(is_leaving_, true)) return;
+    logger_.write_log(LogLevel::kInfo, "handing over this node's work; SIGINT stops it at once");
+    host_->begin_handover();
+    poll_handover(std::chrono::steady_clock::now() + kHandoverTimeout);
+  }
+
+  void poll_handover(std::chrono::steady_clock::time_point deadline) {
+    if (host_->has_handed_over() || std::chrono::steady_clock::now() >= deadline)
+      return event_loop_.stop();
+    handover_timer_.expires_after(kHandoverPollPeriod);
+    handover_timer_.async_wait([this, deadline](boost::system::error_code) { poll_handover(deadline); });
+  }
+
   void retire_node(const std::string& reason) {
     exit_status_ = {DaemonExitCode::kRetired, "stopping: " + reason};
     retirement_timer_.expires_after(kRetirementDelay);
@@ -373,6 +395,7 @@ class Daemon {
   std::vector<ClusterId> cluster_ids_;  // Any of them names the cluster in a client's request.
   Logger& logger_;
   ExitStatus exit_status_;
+  bool is_leaving_ = false;
 
   // The loops' pending handlers own sockets, files and workers, which need these until the end.
   FileDescriptor directory_lock_;
@@ -385,6 +408,7 @@ class Daemon {
 
   asio::signal_set signals_{event_loop_, SIGTERM, SIGINT};
   asio::steady_timer retirement_timer_{event_loop_};
+  asio::steady_timer handover_timer_{event_loop_};
   std::optional<MetadataCommitter> metadata_committer_;
   std::optional<BlobMaintainer> blob_maintainer_;
   std::optional<WorkerPool> worker_pool_;

@@ -61,6 +61,8 @@ class NodeHost final : private Environment {
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
 
+  void begin_handover() { node_->begin_handover(); }
+  bool has_handed_over() const { return is_stopped_ || node_->has_handed_over(); }
   bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
   CostSnapshot get_cost_snapshot() const { return node_->get_cost_snapshot(); }

@@ -13,6 +13,7 @@
 #include "protocol/scheduling/dispatcher.h"
 #include "protocol/slices/self_tester.h"
 #include "protocol/slices/slice_host.h"
+#include "protocol/slices/work_handover.h"
 
 namespace parareal {
 namespace {
@@ -80,7 +81,7 @@ struct Node::Components {
     context.health.handle_tick();
     neighbours.handle_tick(pause);
     loads.record_own_load(static_cast<double>(scheduler.get_busy_slot_count()) /
-                              runtime.get_config().solve_slot_count,
+                              std::max(runtime.get_config().solve_slot_count, 1),
                           scheduler.get_measured_solve_time_ratio());
     loads.record_task_run_hashes(scheduler.list_task_run_hashes());
     gossip.handle_tick();
@@ -92,6 +93,7 @@ struct Node::Components {
     copies.handle_tick();
     self_tester.handle_tick();
     slices.handle_tick();
+    work_handover.handle_tick();
     records.handle_tick();
     releaser.handle_tick();
     departures.handle_tick();
@@ -170,6 +172,7 @@ struct Node::Components {
   RosterHandover handover;
   RunLister lister;
   ClientService clients;
+  WorkHandover work_handover{context, exchange, scheduler, leaders, slices};
   CopyReleaser releaser{context, blobs};
   DepartureService departures{context, blobs, records};
   Instant last_tick_time = context.runtime.get_time();
@@ -285,6 +288,12 @@ void Node::handle_gang_member_failed(GangMemberId member_id, const std::string& 
   components_->context.runtime.process_event(
       [&] { components_->leases.handle_member_failed(member_id, message); });
 }
+
+void Node::begin_handover() {
+  components_->context.runtime.process_event([&] { components_->work_handover.begin(); });
+}
+
+bool Node::has_handed_over() const { return components_->work_handover.is_complete(); }
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "protocol/core/timing.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -64,6 +65,21 @@ void SimulatedNode::crash(CrashKind kind) {
     }
   }
   if (kind == CrashKind::kPowerLoss) disk_.lose_page_cache(loop_.get_random());
+}
+
+void SimulatedNode::terminate() {
+  dispatch([this] {
+    loop_.log("{} gets SIGTERM", get_name());
+    node_->begin_handover();
+    poll_handover(loop_.get_time() + kHandoverTimeout);
+  });
+}
+
+void SimulatedNode::poll_handover(Instant deadline) {
+  post(std::chrono::milliseconds(100), [this, deadline] {
+    if (node_->has_handed_over() || loop_.get_time() >= deadline) return crash(CrashKind::kProcess);
+    poll_handover(deadline);
+  });
 }
 
 void SimulatedNode::pause() {

@@ -119,6 +119,8 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   // Each of these does nothing if the machine is already in the requested state.
   void start();
   void crash(CrashKind kind);
+  // SIGTERM for a compute node: it hands over its work, and exits within kHandoverTimeout.
+  void terminate();
   // Freezes the Node and its workers. Its events queue up, and its clock runs on.
   void pause();
   void resume();
@@ -173,6 +175,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void post(Duration delay, Action action);
   void dispatch(Action action);
   void schedule_tick();
+  void poll_handover(Instant deadline);
   Duration draw_sync_duration();
   Duration draw_notification_delay();
   void schedule_metadata_commit();

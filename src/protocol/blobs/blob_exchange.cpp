@@ -103,6 +103,7 @@ void BlobExchange::forget_refusals(const Digest& digest) {
 void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
   blobs_.touch(digest);
   if (address == context_.runtime.get_config().address) return;
+  last_send_time_ = context_.runtime.get_time();
   context_.runtime.get_environment().send_blob(address, digest);
 }
 

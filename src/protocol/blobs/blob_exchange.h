@@ -43,6 +43,8 @@ class BlobExchange {
   void forget_refusals(const Digest& digest);
 
   void send_blob(const std::string& address, const Digest& digest);
+  Instant get_last_send_time() const { return last_send_time_; }
+
   // `handler` gets each request that this node's slice must regenerate a blob for.
   void set_regeneration_handler(RegenerationHandler handler) {
     regeneration_handler_ = std::move(handler);
@@ -86,6 +88,7 @@ class BlobExchange {
   BlobTable& blobs_;
   std::map<Digest, Fetch> fetches_;
   std::map<RelayKey, Instant> relay_request_times_;
+  Instant last_send_time_ = kDistantPast;
   DeferredCall arrival_call_;
   RegenerationHandler regeneration_handler_;
 };

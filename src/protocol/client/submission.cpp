@@ -72,6 +72,13 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
                     storage_bytes, std::max<int64_t>(available_bytes, 0));
 }
 
+// A storage node without slots declares that compute nodes will join, whose properties are unknown.
+bool expects_compute_nodes(const Membership& membership) {
+  return std::ranges::any_of(membership.get_roster(), [](const pb::Member* member) {
+    return !is_compute_node(*member) && member->process().solve_slot_count() == 0;
+  });
+}
+
 Result<void> check_memory(const Membership& membership, const pb::Problem& problem) {
   int64_t largest_bytes = 0;
   for (const pb::Member* member : membership.get_nodes()) {
@@ -110,8 +117,11 @@ Result<void> check_uploads(const BlobTable& blobs, const pb::Job& job) {
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
-  RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
-  RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
+  const bool may_await_slots = expects_compute_nodes(context.membership);
+  if (!may_await_slots) {
+    RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
+    RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
+  }
   RETURN_IF_ERROR(check_uploads(blobs, job));
   pb::Register value;
   pb::RunDefinition& definition = *value.mutable_definition();
@@ -123,7 +133,8 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   for (std::string& name : choose_placement(context.membership, run_id, job.problem())) {
     definition.add_placement(std::move(name));
   }
-  if (!is_valid_definition(definition)) {
+  if (!is_valid_definition(definition) ||
+      (!may_await_slots && find_placed_name(context.membership, run_id, definition, 0).empty())) {
     return make_error(ErrorCode::kUnavailable, "no live node can run {} slices of the model {}",
                       job.problem().slice_count(), get_model_id(job.problem()));
   }

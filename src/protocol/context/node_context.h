@@ -54,6 +54,8 @@ struct NodeContext {
   std::function<bool(const std::string& run_id)> is_run_new = [](const auto&) { return false; };
   // Records are waiting for their background work, which includes pinning their copies again.
   bool has_record_backlog = false;
+  // Set once this node is leaving. It abandons the tasks that would end later.
+  std::optional<Instant> work_deadline;
 };
 
 }  // namespace parareal

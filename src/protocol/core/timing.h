@@ -30,6 +30,11 @@ inline constexpr Intervals kInputWaitTimeout{30};
 // How long a record holder tries to reach a majority for one request.
 inline constexpr Intervals kQuorumTimeout{5};
 
+// A compute node's notice is set by its provider, and does not scale with the heartbeat interval.
+// From its start, the node computes for at most the first duration, and exits after the second.
+inline constexpr Duration kHandoverWorkTime = std::chrono::seconds(18);
+inline constexpr Duration kHandoverTimeout = std::chrono::seconds(23);
+
 // Earlier than any reading of the clock, with room for arithmetic.
 inline constexpr Instant kDistantPast = Instant::min() / 4;
 

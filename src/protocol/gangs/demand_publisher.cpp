@@ -67,6 +67,7 @@ void DemandPublisher::publish_changes() {
 bool DemandPublisher::must_spread_at_once() const {
   return (published_at_ == kDistantPast && key_.is_chain()) ||
          demand_.has_failure() != published_.has_failure() ||
+         demand_.has_resignation() != published_.has_resignation() ||
          demand_.unsplit_end_index() != published_.unsplit_end_index() ||
          (demand_.max_gang_size() > published_.max_gang_size() &&
           (demand_.priority() == pb::PRIORITY_URGENT || !demand_.has_gang_usage() ||

@@ -65,6 +65,18 @@ Duration Gang::estimate_task_time() const {
                         estimate_slice_time(task.kind(), task.is_chain()).count());
 }
 
+// A task that has exceeded its estimate is expected to take its excess again.
+Duration Gang::estimate_remaining_time() const {
+  const Duration task_time = estimate_task_time();
+  return std::chrono::abs((task_time > Duration(0) ? task_time : kUntimedDeadline / 2) -
+                          get_elapsed_time());
+}
+
+bool Gang::should_interrupt(Instant deadline) const {
+  return !queue_.get_current_task() || get_elapsed_time() == Duration(0) ||
+         context_.runtime.get_time() + estimate_remaining_time() > deadline;
+}
+
 double Gang::estimate_task_progress() const {
   constexpr double kMaxProgress = 0.9;
   const pb::Task* part = queue_.get_current_task();
@@ -126,6 +138,8 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
                          &GangMemberAddress::member_id))
     return false;
   if (!queue_.get_current_task()) return true;
+  const std::optional<Instant> work_deadline = recruiter_.find_work_deadline();
+  if (work_deadline && should_interrupt(*work_deadline)) return true;
   // A late task may never end, and its hedge may need the slot of a member that must leave.
   const auto must_leave = [&](const GangMemberAddress& member) {
     return std::ranges::count(ready_members, member.member_id, &GangMemberAddress::member_id) == 0;
@@ -135,10 +149,7 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
   const double size = get_size();
   const double new_size = std::ssize(ready_members);
   const Duration elapsed_time = get_elapsed_time();
-  // A task that has exceeded its estimate is expected to take its excess again.
-  const Duration remaining_time = std::chrono::abs(
-      (estimate_task_time() > Duration(0) ? estimate_task_time() : kUntimedDeadline / 2) -
-      elapsed_time);
+  const Duration remaining_time = estimate_remaining_time();
   const Runtime& runtime = context_.runtime;
   // Until the end of the task, the gang makes full use of the slots that it must release.
   if (new_size <= size) {

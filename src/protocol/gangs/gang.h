@@ -38,6 +38,10 @@ class Gang {
   // The share of the current task, over all its parts, that should be done by now.
   double estimate_task_progress() const;
 
+  // Whether waiting gains nothing for a change that is due by `deadline`: the gang is between two
+  // tasks, or its task should end later.
+  bool should_interrupt(Instant deadline) const;
+
   // Approaches `slot_count` slots, and keeps the attempt's queue filled. With `must_shrink_now`, it
   // does not wait for the end of the current task to release slots.
   void advance(int slot_count, bool must_shrink_now, const SweepQueue::Limits& limits);
@@ -70,8 +74,9 @@ class Gang {
   // Both need an attempt.
   Duration estimate_slice_time(pb::TaskKind kind, bool is_chain) const;
   double compute_min_part_step_count() const;
-  // Both need a current task. The estimate is 0 without a timing.
+  // These need a current task. The first estimate is 0 without a timing.
   Duration estimate_task_time() const;
+  Duration estimate_remaining_time() const;
   bool is_task_late(int extra_expiry_count = 0) const;
   bool is_on_one_node() const {
     return members_.front().node_address == members_.back().node_address;

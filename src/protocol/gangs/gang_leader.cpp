@@ -5,6 +5,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/core/task_properties.h"
+#include "protocol/placement/compute_placement.h"
 #include "protocol/placement/placement.h"
 #include "scheme/problem/task.h"
 
@@ -40,6 +41,12 @@ GangLeader::GangLeader(LeaderServices& services, std::shared_ptr<Run> run, GangK
       publisher_(context_.runtime, services.ledger, *run_, key_, slice_index),
       progress_{.head_index = slice_index},
       next_slice_index_(slice_index) {
+  if (demand_.resignation().has_state() &&
+      demand_.resignation().definition_hash() == run_->get_progress().definition_hash()) {
+    inherited_task_ = demand_.resignation();
+    former_leader_name_ = services.ledger.find(key_)->leader_name();
+  }
+  demand_.clear_resignation();
   update_demand();
 }
 
@@ -99,6 +106,7 @@ void GangLeader::handle_request(const pb::Envelope& message) {
   latest_task_ = task;
   if (!queue_.contains(task)) next_slice_index_ = slice_index;
   if (queue_.add_request(task, end_index, now, is_replay)) abandon_attempt();
+  if (inherited_task_) queue_.resume_task(*inherited_task_);
 }
 
 bool GangLeader::handle_member_report(const pb::Envelope& message) {
@@ -115,6 +123,7 @@ void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& t
   const pb::Task task = *queue_.get_current_task();
   queue_.add_result(result, context_.runtime.get_time());
   demand_.clear_failure_count();
+  inherited_task_.reset();
   advance_call_.request();
   if (task.omitted_step_count() > 0) return;
   demand_.clear_fallback_count();
@@ -185,6 +194,11 @@ void GangLeader::advance_gang() {
         demand_.has_failure() ? demand_.failure() : make_duplicate_run_failure();
     return run_->report(report, [](bool) {});
   }
+  if (!has_resigned() && should_resign()) resign_leadership();
+  if (has_resigned()) {
+    services_.blobs.touch(demand_.resignation().state().digest());
+    return answer_requests();
+  }
   if (key_.is_chain()) run_->poll_progress(kRetryPeriod);
   // A large state can keep a coordinator busy for longer, so the timeout doubles.
   const Intervals timeout{std::ldexp(kFailureTimeout.count, get_failure_count())};
@@ -225,6 +239,33 @@ void GangLeader::advance_gang() {
   answer_requests();
 }
 
+bool GangLeader::is_displaced() const {
+  return !is_compute_node(context_.membership.get_self()) &&
+         calculate_compute_share(context_.membership, run_->get_problem()) == 1;
+}
+
+bool GangLeader::should_resign() const {
+  if (context_.work_deadline) return gang_.should_interrupt(*context_.work_deadline);
+  // The run caches the owner, whereas is_displaced reads the whole roster.
+  const pb::Member* owner = context_.membership.find(run_->get_owner_name(next_slice_index_));
+  return !was_displaced_at_claim_ && owner && is_compute_node(*owner) &&
+         gang_.should_interrupt(Instant::max()) && is_displaced();
+}
+
+void GangLeader::resign_leadership() {
+  dissolve_gang();
+  state_ = Reply::STATE_QUEUED;
+  pb::Resignation& resignation = *demand_.mutable_resignation();
+  resignation.set_definition_hash(run_->get_progress().definition_hash());
+  for (const SweepQueue::Sweep& sweep : queue_.get_sweeps()) {
+    if (sweep.finished_step_count <= resignation.finished_step_count()) continue;
+    *resignation.mutable_task() = sweep.task;
+    resignation.set_finished_step_count(sweep.finished_step_count);
+    *resignation.mutable_state() = sweep.state;
+  }
+  update_demand();
+}
+
 // No owner needs the attempt's tasks any more. If they were late, a hedge has overtaken them.
 void GangLeader::abandon_attempt() {
   if (std::exchange(state_, Reply::STATE_QUEUED) == Reply::STATE_LATE)
@@ -248,12 +289,17 @@ void GangLeader::maintain_sweeps() {
     return runtime.has_elapsed(entry.second.received_at, kCallTimeout);
   });
   const auto is_stored = [&](const pb::Blob& blob) { return blobs.contains(blob.digest()); };
+  if (inherited_task_ &&
+      services_.exchange.fetch(inherited_task_->state().digest(), {former_leader_name_},
+                               advance_call_) == FetchState::kExhausted) {
+    inherited_task_.reset();
+  }
   const auto is_obsolete = [&](const SweepQueue::Sweep& sweep) {
     // The owner has solved the task elsewhere. A replay would repeat its request.
     const bool is_superseded = run_->is_slice_saved(sweep.task.slice_index()) &&
                                runtime.has_elapsed(sweep.used_at, kCallTimeout);
     return is_superseded || runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
-           (sweep.finished_step_count > 0 && !is_stored(sweep.state)) ||
+           (sweep.finished_step_count > 0 && !is_stored(sweep.state) && !inherited_task_) ||
            !std::ranges::all_of(sweep.results, [&](const pb::TaskRecord& record) {
              return std::ranges::all_of(record.result().outputs(), is_stored);
            });
@@ -297,6 +343,7 @@ void GangLeader::answer_requests() {
     const auto answer = queue_.contains(task) ? std::pair(state_, gang_.get_size())
                                               : std::pair(Reply::STATE_DECLINED, 0);
     if (std::exchange(request.answered_state_and_size, answer) != answer || result) {
+      if (has_resigned()) services_.ledger.send_demand(key_, request.requester_name);
       pb::Envelope message = run_->make_envelope(task.slice_index());
       Reply& reply = *message.mutable_sweep_reply();
       *reply.mutable_task() = task;

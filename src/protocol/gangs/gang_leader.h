@@ -34,6 +34,8 @@ class GangLeader {
   // Once this is false, call `dissolve_gang`.
   bool is_current() const { return publisher_.is_current(); }
   void dissolve_gang();
+  // It then only supplies its results, until another node takes over.
+  bool has_resigned() const { return demand_.has_resignation(); }
   GangAttemptId get_attempt_id() const { return gang_.get_attempt_id(); }
   void request_advance() { advance_call_.request(); }
 
@@ -59,6 +61,10 @@ class GangLeader {
   void count_failure(const pb::Task& task, GangFailure::Cause cause);
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();
+  // Whether this is a storage node, and compute nodes own all of the run's slices.
+  bool is_displaced() const;
+  bool should_resign() const;
+  void resign_leadership();
   void abandon_attempt();
   bool has_request_with_input() const;
   void maintain_sweeps();
@@ -87,6 +93,11 @@ class GangLeader {
   pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;
   std::set<int> split_error_slice_indexes_;  // The demand has only the latest.
   ChainProgress progress_;
+  // The former leader's unfinished task, until it is resumed or its state is lost.
+  std::optional<pb::Resignation> inherited_task_;
+  std::string former_leader_name_;
+  // Such a node has claimed the gang as a substitute, and would claim it again.
+  const bool was_displaced_at_claim_ = is_displaced();
   std::optional<uint64_t> exclusion_view_version_;  // Of demand_.excluded_node_hashes.
   pb::Task latest_task_;
   int last_size_ = 0;               // Of the gang, at the latest result.

@@ -57,6 +57,15 @@ bool GangRecruiter::has_started_member() const {
   return std::ranges::count(members_, Report::STATE_QUEUED, &Member::state) < std::ssize(members_);
 }
 
+std::optional<Instant> GangRecruiter::find_work_deadline() const {
+  std::optional<Instant> deadline;
+  for (const Member& member : members_) {
+    if (member.work_deadline && (!deadline || member.work_deadline < deadline))
+      deadline = member.work_deadline;
+  }
+  return deadline;
+}
+
 std::set<GangMemberId> GangRecruiter::list_member_ids() const {
   std::set<GangMemberId> member_ids;
   for (const Member& member : members_) member_ids.insert(member.member_id);
@@ -132,10 +141,13 @@ void GangRecruiter::record_fine_solve(const std::vector<GangMemberAddress>& memb
 
 void GangRecruiter::expire_leases() {
   std::vector<GangMemberId> member_ids;
-  for (const Member& member : members_) {
-    if (!context_.membership.is_alive(member.node_name) ||
+  for (Member& member : members_) {
+    const pb::Member* node = context_.membership.find(member.node_name);
+    if (!node || !context_.membership.is_alive(*node) ||
         context_.runtime.has_elapsed(member.reported_at, kMemberLeaseTimeout)) {
       member_ids.push_back(member.member_id);
+    } else if (node->process().is_leaving() && !member.work_deadline) {
+      member.work_deadline = context_.runtime.get_time() + kHandoverWorkTime;
     }
   }
   for (const GangMemberId member_id : member_ids) leave_node(member_id);

@@ -34,6 +34,8 @@ class GangRecruiter {
   // Whether some member has a slot, ready or not.
   bool has_started_member() const;
   bool has_reclaimed_member() const { return std::ranges::any_of(members_, &Member::is_reclaimed); }
+  // The earliest time after which the leaving node of a member may exit.
+  std::optional<Instant> find_work_deadline() const;
   // Whether, since the last call, a member has ended while it created its model.
   bool take_start_failure() { return std::exchange(has_start_failure_, false); }
   std::set<GangMemberId> list_member_ids() const;
@@ -64,6 +66,7 @@ class GangRecruiter {
     Instant state_changed_at;
     Instant reported_at;
     Instant success_sent_at = kDistantPast;
+    std::optional<Instant> work_deadline{};  // Set once its node is seen to be leaving.
     bool is_waiting_for_slot = false;
     bool is_reclaimed = false;
     pb::MemberReport::State state = pb::MemberReport::STATE_QUEUED;

@@ -1,5 +1,7 @@
 #include "protocol/gangs/leader_table.h"
 
+#include <algorithm>
+
 #include "protocol/placement/placement.h"
 
 namespace parareal {
@@ -17,11 +19,17 @@ std::string LeaderTable::find_leader(const std::shared_ptr<Run>& run, const Gang
                                      int slice_index, const std::string& silent_name) {
   const std::string& own_name = context_.runtime.get_name();
   const pb::SlotDemand* demand = services_.ledger.find(key);
+  const auto can_lead = [&](const std::string& name) {
+    const Membership& membership = context_.membership;
+    return can_solve(membership, name, run->get_problem()) ||
+           (membership.is_alive(name) && membership.find(name)->process().is_leaving());
+  };
   if (demand && demand->leader_name() != own_name && demand->leader_name() != silent_name &&
-      can_solve(context_.membership, demand->leader_name(), run->get_problem())) {
+      !demand->has_resignation() && can_lead(demand->leader_name())) {
     return demand->leader_name();
   }
   remove_former_leaders();
+  if (demand && demand->has_resignation()) leaders_.erase(key);
   leaders_.try_emplace(key, services_, run, key, slice_index);
   return own_name;
 }
@@ -29,6 +37,11 @@ std::string LeaderTable::find_leader(const std::shared_ptr<Run>& run, const Gang
 void LeaderTable::announce_run(const std::shared_ptr<Run>& run, int slice_index) {
   const GangKey key(run->get_id());
   if (!services_.ledger.is_obsolete(key)) find_leader(run, key, slice_index);
+}
+
+bool LeaderTable::has_acting_leader() const {
+  return !std::ranges::all_of(leaders_,
+                              [](const auto& entry) { return entry.second.has_resigned(); });
 }
 
 void LeaderTable::handle_tick() {

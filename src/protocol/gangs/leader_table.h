@@ -13,12 +13,16 @@ class LeaderTable {
  public:
   explicit LeaderTable(const LeaderServices& services);
 
-  // Returns the name of the gang's leader. This node takes over if that is none, is not eligible or
-  // is `silent_name`. The run has its definition, and the gang is not obsolete.
+  // Returns the name of the gang's leader. This node takes over if that is none, has resigned, is
+  // `silent_name`, or cannot solve the run for another reason than that it is leaving.
+  // The run has its definition, and the gang is not obsolete.
   std::string find_leader(const std::shared_ptr<Run>& run, const GangKey& key, int slice_index,
                           const std::string& silent_name = {});
   // Makes sure that some node publishes the run's demand, so that gangs leave slots for its tasks.
   void announce_run(const std::shared_ptr<Run>& run, int slice_index);
+
+  // Whether one of this node's leaders has not resigned.
+  bool has_acting_leader() const;
 
   void handle_tick();
   void handle_activity(GangAttemptId attempt_id, const GangActivity& activity);

@@ -70,6 +70,18 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now, b
   return has_abandoned;
 }
 
+void SweepQueue::resume_task(const pb::Resignation& resignation) {
+  const int64_t step_count = resignation.finished_step_count();
+  for (Sweep& sweep : sweeps_) {
+    if (is_same_task(sweep.task, resignation.task()) && is_divisible(sweep.task) &&
+        !sweep.has_submitted_part() && step_count > sweep.finished_step_count &&
+        step_count < get_task_steps(problem_, sweep.task).step_count) {
+      sweep.submitted_step_count = sweep.finished_step_count = step_count;
+      sweep.state = resignation.state();
+    }
+  }
+}
+
 pb::Task SweepQueue::predict_next_task(const Sweep& sweep) const {
   pb::Task task = sweep.task;
   for (int index = 0; index < sweep.submitted_count; ++index)

@@ -59,6 +59,8 @@ class SweepQueue {
   // request contradicts the prediction of a sweep among them. The task of a saved slice, which
   // `is_replay`, contradicts none.
   bool add_request(const pb::Task& task, int end_index, Instant now, bool is_replay = false);
+  // Lets the new sweep of `resignation.task` continue after the parts that a former leader finished.
+  void resume_task(const pb::Resignation& resignation);
   // The next task for the gang, requested ones first. It has no input if it continues the previous.
   // A divisible task runs in parts of at least `min_part_step_count` steps.
   std::optional<pb::Task> submit_next_task(const Limits& limits,

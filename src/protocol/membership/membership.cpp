@@ -53,7 +53,8 @@ auto get_mode_order(const pb::Member& member) {
 }
 
 bool accepts_data(const pb::Member& member) {
-  return member.mode() == pb::NODE_MODE_ACTIVE && !member.process().is_disk_full();
+  return member.mode() == pb::NODE_MODE_ACTIVE && !member.process().is_disk_full() &&
+         !member.process().is_leaving();
 }
 
 bool has_model_fault(const pb::Member& member, const std::string& model_id) {

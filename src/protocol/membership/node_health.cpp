@@ -45,6 +45,8 @@ void NodeHealth::record_fine_solve(const std::string& model_id) {
 
 void NodeHealth::record_model_fault(const std::string& run_id, const std::string& model_id,
                                     const std::string& message) {
+  // The signal that ends a node may also reach its workers.
+  if (membership_.get_self().process().is_leaving()) return;
   Model& model = models_[model_id];
   model.last_failed_run_id = run_id;
   if (model.fault) return;

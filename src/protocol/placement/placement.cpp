@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "protocol/membership/node_health.h"
+#include "protocol/placement/compute_placement.h"
 #include "protocol/placement/placement_cycle.h"
 
 namespace parareal {
@@ -18,9 +19,15 @@ uint32_t get_decline_count(const pb::Member& member, const std::string& run_id, 
   return decline ? decline->decline_count() : 0;
 }
 
+// Empty if the run has no placement.
+std::string get_placed_name(const pb::RunDefinition& definition, int slice_index) {
+  const int size = definition.placement_size();
+  return size == 0 ? "" : definition.placement((slice_index + 2 * size) % size);
+}
+
 std::string find_capable_owner(const Membership& membership, const std::string& run_id,
                                const pb::RunDefinition& definition, int slice_index) {
-  const std::string& name = get_placed_name(definition, slice_index);
+  std::string name = find_placed_name(membership, run_id, definition, slice_index);
   const auto count_declines = [&](const std::string& candidate_name) {
     return get_decline_count(*membership.find(candidate_name), run_id, slice_index);
   };
@@ -41,12 +48,12 @@ std::vector<bool> select_placed_members(const Membership& membership, const Memb
                                         const pb::Problem& problem) {
   std::vector<bool> is_placed;
   for (const pb::Member* member : ring)
-    is_placed.push_back(can_solve(membership, member->name(), problem));
+    is_placed.push_back(!is_compute_node(*member) && can_solve(membership, member->name(), problem));
   if (std::ranges::count(is_placed, true) != 1) return is_placed;
   for (size_t index = 0; index < ring.size(); ++index) {
     const pb::Member& member = *ring[index];
     if (!membership.is_alive(member.name()) && member.mode() == pb::NODE_MODE_ACTIVE &&
-        is_equipped(member, problem)) {
+        !is_compute_node(member) && is_equipped(member, problem)) {
       is_placed[index] = true;
     }
   }
@@ -103,7 +110,7 @@ bool has_cpu_class(const pb::Member& member, const pb::Problem& problem) {
 bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
   const int64_t memory_bytes = member.process().memory_bytes();
   return has_model(member, get_model_id(problem)) && has_cpu_class(member, problem) &&
-         member.process().solve_slot_count() >= problem.slots_per_solve() &&
+         member.process().solve_slot_count() >= std::max(problem.slots_per_solve(), 1) &&
          (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
 }
 
@@ -145,13 +152,25 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
   return best.get_names(problem.slice_count());
 }
 
-const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index) {
-  const int size = definition.placement_size();
-  return definition.placement((slice_index + 2 * size) % size);
+std::string find_placed_name(const Membership& membership, const std::string& run_id,
+                             const pb::RunDefinition& definition, int slice_index) {
+  const pb::Member* member =
+      find_compute_owner(membership, run_id, definition.job().problem(), slice_index);
+  return member ? member->name() : get_placed_name(definition, slice_index);
 }
 
 std::string find_substitute(const Membership& membership, const std::string& run_id,
                             const pb::RunDefinition& definition, int slice_index) {
+  const std::string placed_name = find_placed_name(membership, run_id, definition, slice_index);
+  // This compute node also gets the slice if the placed one dies.
+  if (const pb::Member* member = find_compute_owner(
+          membership, run_id, definition.job().problem(), slice_index,
+          [&](const pb::Member& candidate) {
+            return candidate.name() == placed_name ||
+                   get_decline_count(candidate, run_id, slice_index) > 0;
+          })) {
+    return member->name();
+  }
   const std::string key = fmt::format("{}/{}", run_id, slice_index);
   const std::set<std::string> adjacent_domains = {
       membership.get_failure_domain(get_placed_name(definition, slice_index - 1)),
@@ -160,7 +179,7 @@ std::string find_substitute(const Membership& membership, const std::string& run
   uint32_t best_decline_count = 0;
   for (const auto& excluded_domains : {adjacent_domains, std::set<std::string>()}) {
     for (std::string& name : rank_eligible_nodes(membership, key, excluded_domains)) {
-      if (name == get_placed_name(definition, slice_index) ||
+      if (name == placed_name ||
           !can_solve(membership, name, definition.job().problem())) {
         continue;
       }
@@ -206,6 +225,13 @@ std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::
       names.push_back(member->name());
     }
   }
+  return names;
+}
+
+std::vector<std::string> rank_storage_nodes(const Membership& membership, std::string_view key,
+                                            const std::set<std::string>& excluded_domains) {
+  std::vector<std::string> names = rank_eligible_nodes(membership, key, excluded_domains);
+  std::erase_if(names, [&](const auto& name) { return is_compute_node(*membership.find(name)); });
   return names;
 }
 

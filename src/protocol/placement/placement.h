@@ -29,13 +29,15 @@ bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // with good links can solve the problem, and its model fault if no other node can.
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
 
-// The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends
-// on the run. Chains therefore use existing links, and none follows another from node to node.
+// The storage nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that
+// depends on the run. Chains therefore use existing links, and none follows another from node to node.
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem);
 
-// The node that the run's placement names for the slice. `slice_index` is at least -1.
-const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index);
+// The slice's compute node if it has one, or else the storage node that the run's placement names.
+// Empty without either. `slice_index` is at least -1.
+std::string find_placed_name(const Membership& membership, const std::string& run_id,
+                             const pb::RunDefinition& definition, int slice_index);
 
 // Another node than the placed one. It depends on the slice, so that a failed node's slices
 // scatter. Nodes that have declined the slice least often go first. Empty if no other node can
@@ -52,6 +54,10 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 // The eligible nodes outside `excluded_domains`, in an order that depends on `key` alone.
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains);
+
+// The storage nodes among them.
+std::vector<std::string> rank_storage_nodes(const Membership& membership, std::string_view key,
+                                            const std::set<std::string>& excluded_domains);
 
 pb::NodeReference make_reference(const pb::Member& member);
 

@@ -23,7 +23,7 @@ int64_t get_least_positive(int64_t known, int64_t candidate) {
 
 bool is_valid_definition(const pb::RunDefinition& definition) {
   const pb::Problem& problem = definition.job().problem();
-  return !definition.placement().empty() && problem.slice_count() >= 1 &&
+  return problem.slice_count() >= 1 &&
          problem.slice_count() <= kMaxSliceCount && problem.step_count() >= problem.slice_count() &&
          problem.step_count() <= kMaxStepCount;
 }
@@ -56,22 +56,27 @@ std::vector<std::string> get_live_holder_names(
 Run::Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange, std::string run_id)
     : context_(context), blobs_(blobs), exchange_(exchange), run_id_(std::move(run_id)) {}
 
-const std::string& Run::get_owner_name(int slice_index) {
+const Run::SliceNodes& Run::get_slice_nodes(int slice_index) {
   const uint64_t version = context_.get_routing_version();
-  if (std::exchange(owner_routing_version_, version) != version) owner_names_.clear();
-  const auto [entry, is_new] = owner_names_.try_emplace(slice_index);
-  std::string& name = entry->second;
-  if (!is_new) return name;
-  if (should_bypass(get_placed_name(slice_index))) {
-    name = find_substitute(context_.membership, run_id_, *definition_, slice_index);
+  if (std::exchange(owner_routing_version_, version) != version) slice_nodes_.clear();
+  const auto [entry, is_new] = slice_nodes_.try_emplace(slice_index);
+  if (!is_new) return entry->second;
+  auto& [placed_name, owner_name] = entry->second;
+  placed_name = find_placed_name(context_.membership, run_id_, *definition_, slice_index);
+  if (should_bypass(placed_name)) {
+    owner_name = find_substitute(context_.membership, run_id_, *definition_, slice_index);
   }
-  if (name.empty())
-    name = find_slice_owner(context_.membership, run_id_, *definition_, slice_index);
-  return name;
+  if (owner_name.empty())
+    owner_name = find_slice_owner(context_.membership, run_id_, *definition_, slice_index);
+  return entry->second;
 }
 
-const std::string& Run::get_placed_name(int slice_index) const {
-  return parareal::get_placed_name(*definition_, slice_index);
+const std::string& Run::get_owner_name(int slice_index) {
+  return get_slice_nodes(slice_index).owner_name;
+}
+
+const std::string& Run::get_placed_name(int slice_index) {
+  return get_slice_nodes(slice_index).placed_name;
 }
 
 double Run::get_steps_per_slice() const {
@@ -330,7 +335,7 @@ void Run::adopt_attached_bundle(const pb::RunDefinition& definition) {
 void Run::adopt_placement(const pb::RunDefinition& definition) {
   *definition_->mutable_placement() = definition.placement();
   definition_->set_submitted_at_ms(definition.submitted_at_ms());
-  owner_names_.clear();
+  slice_nodes_.clear();
 }
 
 RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange& exchange)

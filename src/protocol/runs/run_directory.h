@@ -38,9 +38,9 @@ class Run {
   std::shared_ptr<const pb::Job> get_job() const { return {definition_, &definition_->job()}; }
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
   const std::string& get_owner_name(int slice_index);
-  const std::string& get_placed_name(int slice_index) const;
+  const std::string& get_placed_name(int slice_index);
   int get_placed_node_count() const { return definition_->placement_size(); }
-  // Whether the slice's owner stands in for the node that the run's placement names.
+  // Whether the slice's owner stands in for its placed node.
   bool is_substitute(int slice_index) {
     return get_owner_name(slice_index) != get_placed_name(slice_index);
   }
@@ -89,6 +89,12 @@ class Run {
  private:
   friend class RunDirectory;
 
+  struct SliceNodes {
+    std::string placed_name;
+    std::string owner_name;
+  };
+
+  const SliceNodes& get_slice_nodes(int slice_index);
   bool prepare_bundle(DeferredCall& call);
   FetchState fetch_part(const Digest& digest, DeferredCall& call);
   // Returns whether every part that was requested at least `min_age` ago is here.
@@ -115,7 +121,7 @@ class Run {
   std::vector<Callback> progress_waiters_;
   std::string source_name_;
   std::map<Digest, Instant> part_request_times_;  // Of the first request by a worker.
-  std::map<int, std::string> owner_names_;
+  std::map<int, SliceNodes> slice_nodes_;  // By slice index.
   uint64_t owner_routing_version_ = 0;
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;

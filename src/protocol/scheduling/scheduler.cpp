@@ -70,6 +70,21 @@ void Scheduler::handle_overtaken(TaskId task_id, Duration other_time) {
   task.probe_end_time = active_time + get_probe_timeout(runtime, *task.run, other_time);
 }
 
+void Scheduler::abandon_tasks(Instant deadline) {
+  const Instant now = context_.runtime.get_time();
+  std::vector<TaskId> task_ids;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.is_member()) continue;
+    const Duration expected_time =
+        task.has_started() ? limit_estimate(get_solve_time_ratio() * task.estimate_time().count())
+                           : Duration(0);
+    const Duration remaining_time = std::max(expected_time - task.get_active_time(now), Duration(0));
+    if (task.state == State::kQueued || now + remaining_time >= deadline) task_ids.push_back(task_id);
+  }
+  for (const TaskId task_id : task_ids)
+    finish(task_id, {.result = {}, .thief_name = {}, .message = "the node is leaving"});
+}
+
 void Scheduler::promote_hedge(TaskId task_id) {
   ScheduledTask& task = tasks_.at(task_id);
   task.is_hedge = false;

@@ -25,6 +25,8 @@ class Scheduler {
   // Another node has finished the task in `other_time`. If it is late here, it continues without
   // its handler, to show whether this node is faulty. Otherwise it is cancelled.
   void handle_overtaken(TaskId task_id, Duration other_time);
+  // Ends, without a result, each plain task that is queued or should not finish before `deadline`.
+  void abandon_tasks(Instant deadline);
   // A queued task that is delegated to another node does not start here.
   void set_delegated(TaskId task_id, bool is_delegated);
   void set_repair(TaskId task_id, bool is_repair) { tasks_.at(task_id).is_repair = is_repair; }

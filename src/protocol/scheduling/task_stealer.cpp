@@ -126,7 +126,7 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
   // The solve cancels its task before it is erased.
   task.handler = [this, &solve](const TaskOutcome& outcome) {
     if (outcome.result) *solve.report.mutable_result() = *outcome.result;
-    solve.report.set_has_failed(!outcome.result);
+    solve.report.set_has_failed(!outcome.result && !context_.work_deadline);
     solve.report.set_active_time_us(
         scheduler_.find_task(solve.task_id)->earlier_active_time.count());
     end_solve(solve);

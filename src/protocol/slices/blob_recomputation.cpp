@@ -74,13 +74,13 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   if (refusal_count >= kMaxRefusalCount || solvers_by_name_.size() >= solver_count) return;
   // A node with another version of the scheme may still have the run's fine solver.
   std::vector<std::string> names =
-      rank_copy_nodes(membership, run_->get_id(), slice_index, BlobRole::kOutput);
+      rank_eligible_nodes(membership, get_copy_key(run_->get_id(), slice_index, BlobRole::kOutput), {});
   const pb::Problem& problem = run_->get_problem();
   const bool needs_runtime = problem.model().has_bundle() || awaits_model(membership, problem);
   std::erase_if(names, [&](const std::string& name) {
     const pb::Member& member = *membership.find(name);
     return full_names_.contains(name) || !has_cpu_class(member, problem) ||
-           member.process().solve_slot_count() < problem.slots_per_solve() ||
+           member.process().solve_slot_count() < std::max(problem.slots_per_solve(), 1) ||
            (needs_runtime && !runs_fine_solver(member, problem));
   });
   std::ranges::stable_partition(names, [&](const std::string& name) {

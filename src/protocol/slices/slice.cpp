@@ -15,6 +15,11 @@ constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
 // A former owner keeps the slice this long, so that the new one can fetch its blobs.
 constexpr Intervals kHandoverTime{10};
+// The most accepted slices of a run that exist on compute nodes alone: this many bytes of states,
+// within the two counts.
+constexpr int64_t kMaxBacklogBytes = int64_t{2} << 30;
+constexpr int64_t kMinBacklogSliceCount = 8;
+constexpr int64_t kMaxBacklogSliceCount = 256;
 
 bool is_replay(const pb::Envelope& message) {
   return message.slice_pull().is_replay() || message.blob_request().is_replay() ||
@@ -103,7 +108,16 @@ void Slice::handle_tick() {
   }
   detect_stall();
   renew_former_owners();
-  run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
+  if (context_.work_deadline && !has_handed_over()) handover_.send_blobs(list_handover_blobs());
+  const bool awaits_progress = computation_->get_output().certificate || is_beyond_backlog();
+  run_->poll_progress(awaits_progress ? kAcceptedPollPeriod : kPollPeriod);
+}
+
+bool Slice::has_handed_over() const {
+  if (!computation_ || is_saved()) return true;
+  // The next owner may be about to leave too, so this node saves an accepted slice itself.
+  return !computation_->get_output().certificate &&
+         (handover_.is_confirmed() || run_->get_owner_name(slice_index_).empty());
 }
 
 bool Slice::has_expired() const {
@@ -160,7 +174,8 @@ void Slice::advance() {
   if (is_owner && !std::exchange(has_been_owner_, true) && run_->is_substitute(slice_index_)) {
     ++context_.statistics.takeover_total;
   }
-  if (const std::optional<TaskOutcome> outcome = computation_->take_repeated_failure()) {
+  if (const std::optional<TaskOutcome> outcome = computation_->take_repeated_failure();
+      outcome && !context_.work_deadline) {
     supervisor_.handle_repeated_failure(*outcome);
   }
   if (const std::optional<pb::Failure> failure = find_failure()) {
@@ -174,7 +189,7 @@ void Slice::advance() {
   // An undemanded saved slice neither computes nor has its predecessors replayed.
   const bool is_needed = !is_saved() || is_demanded();
   if (is_owner && is_needed) predecessor_link_.restore_inputs();
-  computation_->begin_pass(is_owner && has_job && is_needed, is_repair);
+  computation_->begin_pass(is_owner && has_job && is_needed && !is_beyond_backlog(), is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
@@ -186,7 +201,8 @@ void Slice::advance() {
       computation_->prefetch_blobs();
     }
   } else {
-    hand_over();
+    handover_.send_results();
+    if (context_.work_deadline && output.certificate) save();
   }
   serve_blob_requests();
   computation_->end_pass();
@@ -249,6 +265,14 @@ bool Slice::lacks_disk_space() const {
   return std::ranges::any_of(list_blob_roles(*accepted_slice_), [&](BlobRole role) {
     return run_->lacks_space_for_blob(get_blob(*accepted_slice_, role));
   });
+}
+
+bool Slice::is_beyond_backlog() const {
+  const int64_t max_count =
+      std::clamp(kMaxBacklogBytes / std::max<int64_t>(run_->get_problem().state_size_bytes(), 1),
+                 kMinBacklogSliceCount, kMaxBacklogSliceCount);
+  return is_compute_node(context_.membership.get_self()) && log_.has_final_input() && !is_saved() &&
+         slice_index_ >= run_->get_progress().saved_count() + max_count;
 }
 
 void Slice::detect_stall() {
@@ -318,12 +342,18 @@ void Slice::retain_blobs() {
   for (const pb::Blob& blob : computation_->get_live_blobs()) blobs.touch(blob.digest());
 }
 
-void Slice::hand_over() {
-  const TaskRecords& results = log_.get_stored().results();
-  const bool is_new_owner = next_owner_.follow_owner(context_, *run_, slice_index_);
-  if (std::exchange(handed_over_result_count_, results.size()) != results.size() || is_new_owner) {
-    send_backup(context_, *run_, slice_index_, results);
-  }
+std::vector<Digest> Slice::list_handover_blobs() const {
+  std::vector<Digest> digests;
+  const auto add_blobs = [&](const auto& blobs) {
+    for (const pb::Blob& blob : blobs) {
+      if (services_.blobs.contains(blob.digest())) digests.push_back(blob.digest());
+    }
+  };
+  add_blobs(computation_->get_live_blobs());
+  const SliceOutput& output = computation_->get_output();
+  for (const pb::SliceMessage& message : output.messages) add_blobs(message.blobs());
+  for (const pb::SliceMessage& message : output.segment_states) add_blobs(message.blobs());
+  return digests;
 }
 
 void Slice::save() {
@@ -349,12 +379,10 @@ void Slice::save() {
     replicator_.emplace(context_, run_->get_id(), *accepted_slice_, advance_call_);
   }
   replicator_->set_saved_count(run_->get_progress().saved_count());
-  // The successor needs the output and the checkpoint anyway, and the predecessor has sent the
-  // start state.
-  const std::string& own_name = context_.runtime.get_name();
+  const Membership& membership = context_.membership;
   if (!replicator_->advance(
-          {.output_names = {own_name, run_->get_owner_name(slice_index_ + 1)},
-           .start_state_names = {own_name, run_->get_owner_name(slice_index_ - 1)}})) {
+          {.output_names = list_link_copy_nodes(membership, *run_, slice_index_),
+           .start_state_names = list_link_copy_nodes(membership, *run_, slice_index_ - 1)})) {
     return;
   }
   if (!is_repeatable) return;

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "protocol/slices/slice_computation.h"
+#include "protocol/slices/slice_handover.h"
 #include "protocol/slices/slice_links.h"
 #include "protocol/slices/slice_replicator.h"
 #include "protocol/slices/slice_supervisor.h"
@@ -35,6 +36,8 @@ class Slice {
 
   // Whether the slice can be dropped, with its stored log.
   bool has_expired() const;
+  // On a leaving node: whether its exit loses nothing of this slice that another node could keep.
+  bool has_handed_over() const;
   pb::SliceActivity get_activity() const;
   bool has_sent_message() const {
     return computation_ && !(computation_->get_output().messages.empty() &&
@@ -60,13 +63,15 @@ class Slice {
   bool should_await_placed_node() const;
   // Whether this node lacks the disk space for a blob that it needs to solve or to save the slice.
   bool lacks_disk_space() const;
+  // Whether this is a compute node, and too many of the accepted slices before this one are unsaved.
+  bool is_beyond_backlog() const;
   void detect_stall();
   void renew_former_owners();
   void serve_blob_requests();
   void retain_blobs();
   void store_log();
-  // Sends the results to the slice's owner, which is another node.
-  void hand_over();
+  // Those that the slice has produced or still needs, and that are on this node.
+  std::vector<Digest> list_handover_blobs() const;
   void save();
   std::optional<pb::Failure> find_failure() const;
   void send_report(const pb::RecordReport& report);
@@ -107,8 +112,7 @@ class Slice {
   // The latest prompt that arrived although the slice counts as saved.
   Instant prompted_at_ = kDistantPast;
   bool is_missing_from_record_ = false;  // Confirmed after such a prompt.
-  LinkPeer next_owner_;
-  int handed_over_result_count_ = 0;
+  SliceHandover handover_{context_, services_.exchange, *run_, log_};
   bool is_reporting_ = false;
   Instant reported_at_ = kDistantPast;
   Instant recorded_at_ = kDistantPast;

@@ -1,5 +1,7 @@
 #include "protocol/slices/slice_host.h"
 
+#include <algorithm>
+
 namespace parareal {
 
 SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
@@ -18,6 +20,11 @@ SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
   services_.exchange.set_regeneration_handler(handler);
   context_.messenger.set_run_handler(pb::Envelope::kActivityQuery,
                                      std::bind_front(&SliceHost::handle_activity_query, this));
+}
+
+bool SliceHost::has_handed_over() const {
+  return std::ranges::all_of(slices_,
+                             [](const auto& entry) { return entry.second->has_handed_over(); });
 }
 
 void SliceHost::handle_tick() {

@@ -14,6 +14,8 @@ class SliceHost {
   SliceHost(const SliceServices& services, RunDirectory& runs, const StoredState& stored_state);
 
   size_t get_slice_count() const { return slices_.size(); }
+  // Whether Slice::has_handed_over holds for every slice.
+  bool has_handed_over() const;
   void handle_tick();
 
  private:

@@ -86,10 +86,30 @@ bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& co
   return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
 }
 
+std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole role) {
+  return fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState);
+}
+
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role) {
-  return rank_eligible_nodes(
-      membership, fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState), {});
+  return rank_storage_nodes(
+      membership, get_copy_key(run_id, slice_index, role), {});
+}
+
+std::vector<std::string> list_link_copy_nodes(const Membership& membership, Run& run,
+                                              int slice_index) {
+  std::vector<std::string> names;
+  for (const int index : {slice_index, slice_index + 1}) {
+    const pb::Member* owner = membership.find(run.get_owner_name(index));
+    if (!owner || is_compute_node(*owner)) continue;
+    names.insert(owner == &membership.get_self() ? names.begin() : names.end(), owner->name());
+  }
+  if (names.size() == kRequiredCopyCount) return names;
+  for (std::string& name :
+       rank_copy_nodes(membership, run.get_id(), slice_index, BlobRole::kOutput)) {
+    if (std::ranges::count(names, name) == 0) names.push_back(std::move(name));
+  }
+  return names;
 }
 
 pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role) {
@@ -128,15 +148,14 @@ SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::S
 bool SliceReplicator::advance(const Preferences& preferences) {
   bool is_complete = true;
   for (const BlobRole role : list_blob_roles(slice_)) {
-    is_complete &= replicate(role, role == BlobRole::kStartState ? preferences.start_state_names
+    is_complete &= replicate(role, /*is_first_save=*/true, role == BlobRole::kStartState ? preferences.start_state_names
                                                                  : preferences.output_names);
   }
   return is_complete;
 }
 
-bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& preferred_names) {
+bool SliceReplicator::replicate(BlobRole role, bool is_first_save, const std::vector<std::string>& preferred_names) {
   const Membership& membership = context_.membership;
-  const bool is_first_save = !preferred_names.empty();
   Copies& copies = get_mutable_copies(slice_, role);
   erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });
   if (!needs_copies(membership, copies)) {

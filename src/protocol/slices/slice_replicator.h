@@ -1,4 +1,4 @@
-// Gives each blob of an accepted slice copies in two failure domains.
+// Gives each blob of an accepted slice copies on storage nodes in two failure domains.
 // It serves both the first save and every later repair.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/context/node_context.h"
+#include "protocol/runs/run_directory.h"
 #include "protocol/slices/saved_blobs.h"
 
 namespace parareal {
@@ -22,9 +23,17 @@ RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& s
                            BlobRole role);
 // Whether the copy's node is alive, and has verified it since its last restart or loss of a blob.
 bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& copy);
-// The eligible nodes, in the order in which they are asked for a new copy.
+// The key by which the nodes are ranked for a blob.
+std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole role);
+// The eligible storage nodes, in the order in which they are asked for a new copy.
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role);
+// The nodes that should keep the blobs that `slice_index` sends to its successor, best first. These
+// are the two owners, which have them anyway, and other nodes in place of an owner that is a compute
+// node. Both slices get the same answer, so an output that is also a start state is stored once.
+std::vector<std::string> list_link_copy_nodes(const Membership& membership, Run& run,
+                                              int slice_index);
+
 // The request that brings one of the slice's blobs from its listed copies.
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role);
 // The request that has a node hash its copy, and neither fetch nor recompute it.
@@ -32,7 +41,7 @@ pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole 
 
 class SliceReplicator {
  public:
-  // The nodes that probably have each blob already, and are therefore tried first.
+  // The storage nodes that are tried first.
   struct Preferences {
     std::vector<std::string> output_names;  // Also for the diagnostics and the checkpoint.
     std::vector<std::string> start_state_names;
@@ -48,7 +57,7 @@ class SliceReplicator {
   // The requests carry the run's saved count, by which their recipients release older checkpoints.
   void set_saved_count(int saved_count) { saved_count_ = saved_count; }
   // As `advance`, for a later repair of one blob.
-  bool advance_repair(BlobRole role) { return replicate(role, {}); }
+  bool advance_repair(BlobRole role) { return replicate(role, /*is_first_save=*/false, {}); }
   void set_start_state_copies(const Copies& copies) {
     *slice_.mutable_start_state_copies() = copies;
   }
@@ -72,7 +81,7 @@ class SliceReplicator {
     Instant refused_at = kDistantPast;
   };
 
-  bool replicate(BlobRole role, const std::vector<std::string>& preferred_names);
+  bool replicate(BlobRole role, bool is_first_save, const std::vector<std::string>& preferred_names);
   std::vector<std::string> list_candidates(BlobRole role,
                                            const std::vector<std::string>& preferred_names);
   void request_copy(BlobRole role, const std::string& name, const pb::CopyRequest& request);
