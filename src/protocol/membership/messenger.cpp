@@ -1,5 +1,7 @@
 #include "protocol/membership/messenger.h"
 
+#include <algorithm>
+
 #include "common/limits.h"
 
 namespace parareal {
@@ -18,9 +20,9 @@ bool is_valid_run_id(std::string_view run_id) {
 Messenger::Messenger(Runtime& runtime, const Membership& membership)
     : runtime_(runtime),
       membership_(membership),
-      message_routes_(runtime, membership, Traffic::kMessages,
+      message_routes_(runtime, membership, round_trips_, Traffic::kMessages,
                       std::bind_front(&Messenger::send_probe, this)),
-      blob_routes_(runtime, membership, Traffic::kBlobs,
+      blob_routes_(runtime, membership, round_trips_, Traffic::kBlobs,
                    std::bind_front(&Messenger::send_probe, this)) {
   set_handler(pb::Envelope::kRouteProbe, std::bind_front(&Messenger::handle_probe, this));
   set_handler(pb::Envelope::kRelayRequest, std::bind_front(&Messenger::handle_relay_request, this));
@@ -79,17 +81,26 @@ void Messenger::reply(const Caller& caller, pb::Envelope message) {
 }
 
 void Messenger::send_probe(Traffic traffic, const Route& route, ProbeHandler handler) {
-  const Instant deadline = runtime_.get_time() + get_probe_timeout(runtime_, traffic);
+  const Instant sent_at = runtime_.get_time();
+  const Duration timeout = get_probe_timeout(runtime_, traffic);
+  const bool is_bulk = traffic == Traffic::kBlobs;
+  const double max_factor = is_bulk ? round_trips_.get_timeout_factor() : kMaxProbeTimeoutFactor;
   last_probe_call_id_ += 2;
   calls_[last_probe_call_id_] = {
-      deadline, [this, deadline, handler = std::move(handler)](const pb::Envelope* reply) {
-        handler(reply && runtime_.get_time() <= deadline);
+      sent_at + std::chrono::duration_cast<Duration>(max_factor * timeout),
+      [=, this, handler = std::move(handler)](const pb::Envelope* reply) {
+        if (!reply) return handler(false);
+        // If only this node measures long round trips, its own links are the cause.
+        const double factor =
+            is_bulk ? std::clamp<double>(reply->route_probe().timeout_factor(), 1, max_factor)
+                    : max_factor;
+        handler(runtime_.get_time() - sent_at <= factor * timeout);
       }};
   pb::Envelope message;
   set_sender(message);
   message.set_call_id(last_probe_call_id_);
   message.mutable_route_probe()->set_relay_name(route.relay_name);
-  message.mutable_route_probe()->set_is_bulk(traffic == Traffic::kBlobs);
+  message.mutable_route_probe()->set_is_bulk(is_bulk);
   transmit(route, message.SerializeAsString(), message.route_probe().is_bulk());
 }
 
@@ -179,6 +190,8 @@ void Messenger::handle_probe(const pb::Envelope& message) {
   set_sender(answer);
   answer.set_call_id(message.call_id());
   answer.set_is_reply(true);
+  if (probe.is_bulk() && round_trips_.get_timeout_factor() > 1)
+    answer.mutable_route_probe()->set_timeout_factor(round_trips_.get_timeout_factor());
   transmit({sender->name(), probe.relay_name()}, answer.SerializeAsString(), probe.is_bulk());
   if (probe.is_bulk() || probe.relay_name().empty()) return;
   // If only the direction towards the sender is broken, this node notices no silence.

@@ -67,7 +67,8 @@ class Messenger {
   }
   void reply(const Caller& caller, pb::Envelope message);
 
-  // `handler` runs exactly once, and learns whether the answer came within get_probe_timeout.
+  // `handler` runs exactly once, and learns whether an answer came. That of a bulk probe must be within
+  // get_probe_timeout, times the lower timeout factor of the two nodes.
   void send_probe(Traffic traffic, const Route& route, ProbeHandler handler);
   // Returns the relay through which a blob is requested from `source_name`; empty for none. Call it
   // for each request, repeated ones included. If the blob `is_overdue`, the route is probed.
@@ -98,6 +99,7 @@ class Messenger {
   Runtime& runtime_;
   const Membership& membership_;
   uint64_t cluster_id_ = 0;
+  RoundTripMonitor round_trips_;
   RouteTable message_routes_;
   RouteTable blob_routes_;
   std::map<pb::Envelope::BodyCase, Handler> handlers_;

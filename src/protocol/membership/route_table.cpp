@@ -1,6 +1,7 @@
 #include "protocol/membership/route_table.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace parareal {
 namespace {
@@ -69,6 +70,33 @@ void RouteTable::handle_tick() {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     entry = maintain_peer(entry->first, entry->second) ? std::next(entry) : peers_.erase(entry);
   }
+  if (traffic_ == Traffic::kMessages && membership_.count_members() > kMaxFullMeshSize)
+    send_control_probe();
+}
+
+Duration RouteTable::get_timeout() const {
+  return std::chrono::duration_cast<Duration>(round_trips_.get_timeout_factor() *
+                                              get_probe_timeout(runtime_, traffic_));
+}
+
+// While any route is in doubt, the other direct links are probed in turn.
+void RouteTable::send_control_probe() {
+  const Instant now = runtime_.get_time();
+  const auto is_searching = [](const auto& entry) { return entry.second.search_round_count > 0; };
+  const Duration timeout = get_probe_timeout(runtime_, traffic_);
+  if (now - control_probed_at_ < timeout || std::ranges::none_of(peers_, is_searching)) return;
+  const auto entry = std::ranges::min_element(peers_, {}, [&](const auto& candidate) {
+    const auto& [address, peer] = candidate;
+    return std::tuple(runtime_.has_elapsed(peer.received_at, kFailureTimeout),
+                      !peer.route.relay_name.empty(), is_searching(candidate),
+                      peer.control_probed_at, std::string_view(address));
+  });
+  control_probed_at_ = entry->second.control_probed_at = now;
+  const pb::Member* member = membership_.find_by_address(entry->first);
+  if (!member) return;
+  send_probe_(traffic_, {member->name()}, [this, now, timeout](bool is_answered) {
+    if (is_answered) round_trips_.record_answer(1.0 * (runtime_.get_time() - now) / timeout, now);
+  });
 }
 
 std::string RouteTable::find_relay_name(const std::string& address) const {
@@ -95,10 +123,10 @@ bool RouteTable::maintain_peer(const std::string& address, Peer& peer) {
     const bool is_fast = peer.search_round_count < kFastSearchRoundCount;
     if (!is_fast && !is_used) return false;
     const Duration period =
-        (is_fast ? 1 : kSearchBackoffFactor) * get_probe_timeout(runtime_, traffic_);
+        (is_fast ? 1 : kSearchBackoffFactor) * get_timeout();
     return runtime_.get_time() - peer.searched_at < period || search_route(address, peer);
   }
-  if (peer.unanswered_since && runtime_.has_elapsed(*peer.unanswered_since, kSilenceTimeout)) {
+  if (peer.unanswered_since && runtime_.has_elapsed(*peer.unanswered_since, {round_trips_.get_timeout_factor() * kSilenceTimeout.count})) {
     return search_route(address, peer);
   }
   if (!peer.route.relay_name.empty()) {
@@ -118,11 +146,17 @@ bool RouteTable::search_route(const std::string& address, Peer& peer) {
   const pb::Member* member = membership_.find_by_address(address);
   if (!member || !membership_.is_alive(member->name())) return false;
   peer.route.peer_name = member->name();
-  peer.searched_at = runtime_.get_time();
+  const Instant previous_round_time = std::exchange(peer.searched_at, runtime_.get_time());
   if (peer.search_round_count++ > 0) {
     peer.route.relay_name.clear();
-    const bool may_try_new_relay = search_count_ <= kMaxNewRelayCount ||
-                                   runtime_.pick_index(search_count_) < kMaxNewRelayCount;
+    // A relay cannot help while the other links are slow too. In a full mesh it costs no handshake.
+    const bool may_relay_help =
+        traffic_ == Traffic::kBlobs || membership_.count_members() <= kMaxFullMeshSize ||
+        peer.search_round_count > kFastSearchRoundCount ||
+        round_trips_.has_prompt_answer_since(previous_round_time - get_timeout());
+    const bool may_try_new_relay =
+        may_relay_help && (search_count_ <= kMaxNewRelayCount ||
+                           runtime_.pick_index(search_count_) < kMaxNewRelayCount);
     const std::string relay_name = may_try_new_relay ? pick_relay(peer) : last_relay_name_;
     if (!relay_name.empty() && relay_name != member->name()) probe_route(address, peer, relay_name);
   }
@@ -131,7 +165,7 @@ bool RouteTable::search_route(const std::string& address, Peer& peer) {
 }
 
 void RouteTable::retry_direct_link(const std::string& address, Peer& peer) {
-  Duration period = get_probe_timeout(runtime_, traffic_);
+  Duration period = get_timeout();
   if (peer.direct_retry_count > kConfirmationProbeCount) {
     const bool is_used = peer.used_at > peer.direct_probed_at;
     period = std::max(
@@ -171,9 +205,9 @@ void RouteTable::probe_route(const std::string& address, Peer& peer,
                              const std::string& relay_name) {
   if (relay_name.empty()) peer.direct_probed_at = runtime_.get_time();
   send_probe_(traffic_, {peer.route.peer_name, relay_name},
-              [this, address, relay_name](bool has_succeeded) {
+              [this, address, relay_name, sent_at = runtime_.get_time()](bool has_succeeded) {
                 const auto entry = peers_.find(address);
-                if (has_succeeded && entry != peers_.end())
+                if (has_succeeded && runtime_.get_time() - sent_at <= get_timeout() && entry != peers_.end())
                   handle_probe_success(entry->second, relay_name);
               });
 }

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "protocol/membership/membership.h"
+#include "protocol/membership/round_trip_monitor.h"
 
 namespace parareal {
 
@@ -22,7 +23,7 @@ struct Route {
 
 using ProbeHandler = std::function<void(bool has_succeeded)>;
 
-// Of a probe's round trip.
+// Of a probe's round trip, in a cluster that is not overloaded.
 Duration get_probe_timeout(const Runtime& runtime, Traffic traffic);
 
 class RouteTable {
@@ -30,10 +31,11 @@ class RouteTable {
   using ProbeSender =
       std::function<void(Traffic traffic, const Route& route, ProbeHandler handler)>;
 
-  RouteTable(Runtime& runtime, const Membership& membership, Traffic traffic,
-             ProbeSender send_probe)
+  RouteTable(Runtime& runtime, const Membership& membership, RoundTripMonitor& round_trips,
+             Traffic traffic, ProbeSender send_probe)
       : runtime_(runtime),
         membership_(membership),
+        round_trips_(round_trips),
         traffic_(traffic),
         send_probe_(std::move(send_probe)) {}
 
@@ -64,6 +66,7 @@ class RouteTable {
     Instant searched_at = kDistantPast;
     Instant direct_probed_at = kDistantPast;
     Instant latency_checked_at = kDistantPast;
+    Instant control_probed_at = kDistantPast;
     // Rounds of probes since one last succeeded.
     int search_round_count = 0;
     std::set<std::string> tried_relay_names;
@@ -74,6 +77,8 @@ class RouteTable {
   // Both return whether the entry is still needed.
   bool maintain_peer(const std::string& address, Peer& peer);
   bool search_route(const std::string& address, Peer& peer);
+  Duration get_timeout() const;
+  void send_control_probe();
   void retry_direct_link(const std::string& address, Peer& peer);
   // Returns each live node once before any twice; empty if there is none.
   std::string pick_relay(Peer& peer);
@@ -82,9 +87,11 @@ class RouteTable {
 
   Runtime& runtime_;
   const Membership& membership_;
+  RoundTripMonitor& round_trips_;
   const Traffic traffic_;
   ProbeSender send_probe_;
   size_t search_count_ = 0;  // At the last tick.
+  Instant control_probed_at_ = kDistantPast;
   std::string last_relay_name_;
   std::unordered_map<std::string, Peer> peers_;  // By address.
 };

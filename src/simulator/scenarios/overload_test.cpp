@@ -38,8 +38,7 @@ TrafficCounts count_traffic(const NetworkConditions& conditions) {
   return counts;
 }
 
-// hang-22: tests/known_issues/test_overload.py expects this to fail.
-TEST(OverloadTest, DISABLED_UniformDelayAddsFewProbesAndConnections) {
+TEST(OverloadTest, UniformDelayAddsFewProbesAndConnections) {
   const TrafficCounts healthy = count_traffic({});
   for (const Duration delay : {200ms, 400ms, 1000ms}) {
     const TrafficCounts overloaded = count_traffic({.latency = delay, .jitter = delay});
