@@ -196,8 +196,9 @@ class Daemon {
                     .heartbeat_interval = config_.node.heartbeat_interval,
                     .bundle_cache_directory = config_.bundle_cache_directory}};
     options.cpu_class = config_.node.cpu_class;
-    options.max_idle_count *= config_.node.solve_slot_count;
-    options.max_resident_size_bytes *= config_.node.solve_slot_count;
+    const int slot_count = std::max(config_.node.solve_slot_count, 1);
+    options.max_idle_count *= slot_count;
+    options.max_resident_size_bytes *= slot_count;
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);
     problem_completer_.emplace(event_loop_.get_executor(), *store_, options.command);
     task_runner_.emplace(
@@ -382,7 +383,8 @@ class Daemon {
     if (host_->has_handed_over() || std::chrono::steady_clock::now() >= deadline)
       return event_loop_.stop();
     handover_timer_.expires_after(kHandoverPollPeriod);
-    handover_timer_.async_wait([this, deadline](boost::system::error_code) { poll_handover(deadline); });
+    handover_timer_.async_wait(
+        [this, deadline](boost::system::error_code) { poll_handover(deadline); });
   }
 
   void retire_node(const std::string& reason) {

@@ -147,7 +147,7 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
   // A model may change its worker's working directory, so every path is made absolute.
   read_paths(reader, std::filesystem::absolute(directory), config);
   config.node.solve_slot_count =
-      static_cast<int>(reader.get_integer("solve_slots", 1, kMaxSolveSlotCount, 1));
+      static_cast<int>(reader.get_integer("solve_slots", 0, kMaxSolveSlotCount, 1));
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);

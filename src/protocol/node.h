@@ -58,8 +58,8 @@ class Node {
   void handle_gang_member_ready(GangMemberId member_id);
   void handle_gang_member_failed(GangMemberId member_id, const std::string& message);
 
-  // For a compute node that is about to exit: takes no more work, and hands over what it has. End the
-  // process once has_handed_over, or after kHandoverTimeout.
+  // For a compute node that is about to exit: takes no more work, and hands over what it has. End
+  // the process once has_handed_over, or after kHandoverTimeout.
   void begin_handover();
   bool has_handed_over() const;
 

@@ -20,7 +20,8 @@ Scenario::Scenario(const ScenarioOptions& options)
                {.seed = options.seed,
                 .log_file = std::getenv("PARAREAL_SIMULATOR_LOG") != nullptr ? stdout : nullptr}),
       run_id_(compute_run_id(kRequestId)) {
-  for (int index = 0; index < options.node_count; ++index) cluster_.add_node();
+  for (int index = 0; index < options.node_count; ++index)
+    cluster_.add_node({.solve_slot_count = options.solve_slot_count});
   cluster_.wait_until_formed();
 }
 

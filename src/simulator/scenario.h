@@ -16,6 +16,7 @@ struct ScenarioOptions {
   int max_tile_count = 0;
   Duration solve_duration = std::chrono::seconds(2);
   uint64_t seed = 1;
+  int solve_slot_count = 1;
 };
 
 // Setting the environment variable PARAREAL_SIMULATOR_LOG prints the event log.

@@ -75,7 +75,7 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
 // A storage node without slots declares that compute nodes will join, whose properties are unknown.
 bool expects_compute_nodes(const Membership& membership) {
   return std::ranges::any_of(membership.get_roster(), [](const pb::Member* member) {
-    return !is_compute_node(*member) && member->process().solve_slot_count() == 0;
+    return member->process().solve_slot_count() == 0;
   });
 }
 

@@ -38,8 +38,10 @@ GangAnswer GangClient::request_task(const std::shared_ptr<Run>& run,
   const bool is_silent = entry.unanswered_count > kMaxUnansweredCount;
   // A leader that has resigned since its result still supplies the outputs.
   const bool awaits_outputs = entry.answer.result && !is_silent;
-  const std::string leader_name = awaits_outputs ? entry.leader_name : leaders_.find_leader(
-      run, GangKey(run->get_id(), request.role()), slice_index, is_silent ? entry.leader_name : "");
+  const std::string leader_name =
+      awaits_outputs ? entry.leader_name
+                     : leaders_.find_leader(run, GangKey(run->get_id(), request.role()),
+                                            slice_index, is_silent ? entry.leader_name : "");
   if (std::exchange(entry.leader_name, leader_name) != leader_name) {
     entry.answer = {};
     entry.unanswered_count = 0;

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "protocol/core/environment.h"
+#include "protocol/gang.pb.h"
 #include "protocol/state.pb.h"
 
 namespace parareal {
@@ -59,7 +60,8 @@ class SweepQueue {
   // request contradicts the prediction of a sweep among them. The task of a saved slice, which
   // `is_replay`, contradicts none.
   bool add_request(const pb::Task& task, int end_index, Instant now, bool is_replay = false);
-  // Lets the new sweep of `resignation.task` continue after the parts that a former leader finished.
+  // Lets the new sweep of `resignation.task` continue after the parts that a former leader
+  // finished.
   void resume_task(const pb::Resignation& resignation);
   // The next task for the gang, requested ones first. It has no input if it continues the previous.
   // A divisible task runs in parts of at least `min_part_step_count` steps.

@@ -67,8 +67,8 @@ class Messenger {
   }
   void reply(const Caller& caller, pb::Envelope message);
 
-  // `handler` runs exactly once, and learns whether an answer came. That of a bulk probe must be within
-  // get_probe_timeout, times the lower timeout factor of the two nodes.
+  // `handler` runs exactly once, and learns whether an answer came. That of a bulk probe must be
+  // within get_probe_timeout, times the lower timeout factor of the two nodes.
   void send_probe(Traffic traffic, const Route& route, ProbeHandler handler);
   // Returns the relay through which a blob is requested from `source_name`; empty for none. Call it
   // for each request, repeated ones included. If the blob `is_overdue`, the route is probed.

@@ -122,11 +122,12 @@ bool RouteTable::maintain_peer(const std::string& address, Peer& peer) {
   if (peer.search_round_count > 0) {
     const bool is_fast = peer.search_round_count < kFastSearchRoundCount;
     if (!is_fast && !is_used) return false;
-    const Duration period =
-        (is_fast ? 1 : kSearchBackoffFactor) * get_timeout();
+    const Duration period = (is_fast ? 1 : kSearchBackoffFactor) * get_timeout();
     return runtime_.get_time() - peer.searched_at < period || search_route(address, peer);
   }
-  if (peer.unanswered_since && runtime_.has_elapsed(*peer.unanswered_since, {round_trips_.get_timeout_factor() * kSilenceTimeout.count})) {
+  if (peer.unanswered_since &&
+      runtime_.has_elapsed(*peer.unanswered_since,
+                           {round_trips_.get_timeout_factor() * kSilenceTimeout.count})) {
     return search_route(address, peer);
   }
   if (!peer.route.relay_name.empty()) {
@@ -207,7 +208,8 @@ void RouteTable::probe_route(const std::string& address, Peer& peer,
   send_probe_(traffic_, {peer.route.peer_name, relay_name},
               [this, address, relay_name, sent_at = runtime_.get_time()](bool has_succeeded) {
                 const auto entry = peers_.find(address);
-                if (has_succeeded && runtime_.get_time() - sent_at <= get_timeout() && entry != peers_.end())
+                if (has_succeeded && runtime_.get_time() - sent_at <= get_timeout() &&
+                    entry != peers_.end())
                   handle_probe_success(entry->second, relay_name);
               });
 }

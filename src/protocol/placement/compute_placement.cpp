@@ -14,7 +14,7 @@ double convert_to_fraction(uint64_t hash) { return static_cast<double>(hash >> 1
 }  // namespace
 
 double calculate_compute_share(const Membership& membership, const pb::Problem& problem) {
-  const Members members = membership.get_roster();
+  const Members members = membership.get_nodes();
   const auto count_slots = [&](bool of_compute_nodes, int64_t max_count) {
     int64_t slot_count = 0;
     for (const pb::Member* member : members) {
@@ -38,11 +38,11 @@ const pb::Member* find_compute_owner(const Membership& membership, const std::st
   const uint64_t seed = compute_hash(run_id, slice_index);
   const pb::Member* owner = nullptr;
   double min_score = HUGE_VAL;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : membership.get_nodes()) {
     const int slot_count = member->process().solve_slot_count();
     if (!is_compute_node(*member) || slot_count <= 0) continue;
-    // The score -ln(1 - fraction) / slot_count is exponential with the rate slot_count, so a node has
-    // the least one in proportion to its slots. fraction / slot_count is a cheaper lower bound.
+    // The score -ln(1 - fraction) / slot_count is exponential with the rate slot_count, so a node
+    // has the least one in proportion to its slots. fraction / slot_count is a cheaper lower bound.
     const double fraction = convert_to_fraction(compute_hash(member->name(), seed));
     if (fraction >= min_score * slot_count) continue;
     const double score = -std::log1p(-fraction) / slot_count;
@@ -53,8 +53,9 @@ const pb::Member* find_compute_owner(const Membership& membership, const std::st
     min_score = score;
     owner = member;
   }
-  return owner && convert_to_fraction(seed) < calculate_compute_share(membership, problem) ? owner
-                                                                                         : nullptr;
+  return owner && convert_to_fraction(seed) < calculate_compute_share(membership, problem)
+             ? owner
+             : nullptr;
 }
 
 }  // namespace parareal

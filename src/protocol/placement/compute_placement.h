@@ -1,5 +1,5 @@
-// Which slices belong to compute nodes, and to which. Nothing of this is stored: it is a function of
-// the live view, in which a join or departure moves only the slices that the node gains or had.
+// Which slices belong to compute nodes, and to which. Nothing of this is stored: it is a function
+// of the live view, in which a join or departure moves only the slices that the node gains or had.
 #pragma once
 
 #include <functional>
@@ -9,8 +9,9 @@
 
 namespace parareal {
 
-// The fraction of a run's slices that belong to compute nodes: twice their fraction of the slots that
-// can solve `problem`, and at most 1. A few compute nodes thus do not take a large cluster's slices.
+// The fraction of a run's slices that belong to compute nodes: twice their fraction of the slots
+// that can solve `problem`, and at most 1. A few compute nodes thus do not take a large cluster's
+// slices.
 double calculate_compute_share(const Membership& membership, const pb::Problem& problem);
 
 // The compute node that rendezvous hashing, weighted by slots, chooses among those that can solve

@@ -48,12 +48,12 @@ std::vector<bool> select_placed_members(const Membership& membership, const Memb
                                         const pb::Problem& problem) {
   std::vector<bool> is_placed;
   for (const pb::Member* member : ring)
-    is_placed.push_back(!is_compute_node(*member) && can_solve(membership, member->name(), problem));
+    is_placed.push_back(can_solve(membership, member->name(), problem));
   if (std::ranges::count(is_placed, true) != 1) return is_placed;
   for (size_t index = 0; index < ring.size(); ++index) {
     const pb::Member& member = *ring[index];
     if (!membership.is_alive(member.name()) && member.mode() == pb::NODE_MODE_ACTIVE &&
-        !is_compute_node(member) && is_equipped(member, problem)) {
+        is_equipped(member, problem)) {
       is_placed[index] = true;
     }
   }
@@ -132,7 +132,7 @@ bool can_solve(const Membership& membership, const std::string& name, const pb::
 
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem) {
-  const Members ring = order_ring(membership.get_nodes());
+  const Members ring = order_ring(membership.get_roster());
   std::vector<size_t> strides;
   for (const size_t offset : get_neighbour_offsets(ring.size())) {
     if (std::gcd(offset, ring.size()) != 1) continue;
@@ -163,12 +163,12 @@ std::string find_substitute(const Membership& membership, const std::string& run
                             const pb::RunDefinition& definition, int slice_index) {
   const std::string placed_name = find_placed_name(membership, run_id, definition, slice_index);
   // This compute node also gets the slice if the placed one dies.
-  if (const pb::Member* member = find_compute_owner(
-          membership, run_id, definition.job().problem(), slice_index,
-          [&](const pb::Member& candidate) {
-            return candidate.name() == placed_name ||
-                   get_decline_count(candidate, run_id, slice_index) > 0;
-          })) {
+  if (const pb::Member* member = find_compute_owner(membership, run_id, definition.job().problem(),
+                                                    slice_index, [&](const pb::Member& candidate) {
+                                                      return candidate.name() == placed_name ||
+                                                             get_decline_count(candidate, run_id,
+                                                                               slice_index) > 0;
+                                                    })) {
     return member->name();
   }
   const std::string key = fmt::format("{}/{}", run_id, slice_index);
@@ -179,8 +179,7 @@ std::string find_substitute(const Membership& membership, const std::string& run
   uint32_t best_decline_count = 0;
   for (const auto& excluded_domains : {adjacent_domains, std::set<std::string>()}) {
     for (std::string& name : rank_eligible_nodes(membership, key, excluded_domains)) {
-      if (name == placed_name ||
-          !can_solve(membership, name, definition.job().problem())) {
+      if (name == placed_name || !can_solve(membership, name, definition.job().problem())) {
         continue;
       }
       const uint32_t decline_count = get_decline_count(*membership.find(name), run_id, slice_index);

@@ -30,7 +30,8 @@ bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
 
 // The storage nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that
-// depends on the run. Chains therefore use existing links, and none follows another from node to node.
+// depends on the run. Chains therefore use existing links, and none follows another from node to
+// node.
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem);
 

@@ -72,7 +72,8 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
     return fmt::format(
         "the run waits for slots: no live, active node has the model {}, {} solve slots, {} bytes "
         "of memory and free disk space",
-        get_model_id(problem), std::max(problem.slots_per_solve(), 1), get_required_memory_bytes(problem));
+        get_model_id(problem), std::max(problem.slots_per_solve(), 1),
+        get_required_memory_bytes(problem));
   }
   std::vector<std::string> causes;
   for (const pb::Member* member : membership.get_nodes()) {

@@ -23,9 +23,8 @@ int64_t get_least_positive(int64_t known, int64_t candidate) {
 
 bool is_valid_definition(const pb::RunDefinition& definition) {
   const pb::Problem& problem = definition.job().problem();
-  return problem.slice_count() >= 1 &&
-         problem.slice_count() <= kMaxSliceCount && problem.step_count() >= problem.slice_count() &&
-         problem.step_count() <= kMaxStepCount;
+  return problem.slice_count() >= 1 && problem.slice_count() <= kMaxSliceCount &&
+         problem.step_count() >= problem.slice_count() && problem.step_count() <= kMaxStepCount;
 }
 
 uint64_t compute_definition_hash(const pb::RunDefinition& definition) {

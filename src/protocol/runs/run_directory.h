@@ -121,7 +121,7 @@ class Run {
   std::vector<Callback> progress_waiters_;
   std::string source_name_;
   std::map<Digest, Instant> part_request_times_;  // Of the first request by a worker.
-  std::map<int, SliceNodes> slice_nodes_;  // By slice index.
+  std::map<int, SliceNodes> slice_nodes_;         // By slice index.
   uint64_t owner_routing_version_ = 0;
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;

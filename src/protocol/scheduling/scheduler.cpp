@@ -78,8 +78,10 @@ void Scheduler::abandon_tasks(Instant deadline) {
     const Duration expected_time =
         task.has_started() ? limit_estimate(get_solve_time_ratio() * task.estimate_time().count())
                            : Duration(0);
-    const Duration remaining_time = std::max(expected_time - task.get_active_time(now), Duration(0));
-    if (task.state == State::kQueued || now + remaining_time >= deadline) task_ids.push_back(task_id);
+    const Duration remaining_time =
+        std::max(expected_time - task.get_active_time(now), Duration(0));
+    if (task.state == State::kQueued || now + remaining_time >= deadline)
+      task_ids.push_back(task_id);
   }
   for (const TaskId task_id : task_ids)
     finish(task_id, {.result = {}, .thief_name = {}, .message = "the node is leaving"});

@@ -73,8 +73,8 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   const size_t solver_count = 1 + hedge_count_ + refusal_count;
   if (refusal_count >= kMaxRefusalCount || solvers_by_name_.size() >= solver_count) return;
   // A node with another version of the scheme may still have the run's fine solver.
-  std::vector<std::string> names =
-      rank_eligible_nodes(membership, get_copy_key(run_->get_id(), slice_index, BlobRole::kOutput), {});
+  std::vector<std::string> names = rank_eligible_nodes(
+      membership, get_copy_key(run_->get_id(), slice_index, BlobRole::kOutput), {});
   const pb::Problem& problem = run_->get_problem();
   const bool needs_runtime = problem.model().has_bundle() || awaits_model(membership, problem);
   std::erase_if(names, [&](const std::string& name) {

@@ -324,7 +324,7 @@ void Slice::retain_blobs() {
       for (const pb::Blob& blob : message.blobs()) {
         blobs.touch(blob.digest());
         // Without these, a power loss on the whole cluster would repeat all unsaved work.
-        blobs.make_durable(blob.digest());
+        if (!is_compute_node(context_.membership.get_self())) blobs.make_durable(blob.digest());
       }
     }
   };

@@ -63,7 +63,8 @@ class Slice {
   bool should_await_placed_node() const;
   // Whether this node lacks the disk space for a blob that it needs to solve or to save the slice.
   bool lacks_disk_space() const;
-  // Whether this is a compute node, and too many of the accepted slices before this one are unsaved.
+  // Whether this is a compute node, and too many of the accepted slices before this one are
+  // unsaved.
   bool is_beyond_backlog() const;
   void detect_stall();
   void renew_former_owners();

@@ -12,8 +12,8 @@ class SliceHandover {
 
   // Level-triggered: sends the task results. The owner then fetches the outputs that it needs.
   void send_results();
-  // For a node that is about to exit. Sends those of `digests` that the owner lacks. Call it once per
-  // kRetryPeriod.
+  // For a node that is about to exit. Sends those of `digests` that the owner lacks. Call it once
+  // per kRetryPeriod.
   void send_blobs(const std::vector<Digest>& digests);
   // Whether the owner has reported all the blobs of the latest results.
   bool is_confirmed() const { return is_confirmed_; }

@@ -92,8 +92,7 @@ std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole ro
 
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role) {
-  return rank_storage_nodes(
-      membership, get_copy_key(run_id, slice_index, role), {});
+  return rank_storage_nodes(membership, get_copy_key(run_id, slice_index, role), {});
 }
 
 std::vector<std::string> list_link_copy_nodes(const Membership& membership, Run& run,
@@ -148,13 +147,15 @@ SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::S
 bool SliceReplicator::advance(const Preferences& preferences) {
   bool is_complete = true;
   for (const BlobRole role : list_blob_roles(slice_)) {
-    is_complete &= replicate(role, /*is_first_save=*/true, role == BlobRole::kStartState ? preferences.start_state_names
-                                                                 : preferences.output_names);
+    is_complete &= replicate(
+        role, /*is_first_save=*/true,
+        role == BlobRole::kStartState ? preferences.start_state_names : preferences.output_names);
   }
   return is_complete;
 }
 
-bool SliceReplicator::replicate(BlobRole role, bool is_first_save, const std::vector<std::string>& preferred_names) {
+bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
+                                const std::vector<std::string>& preferred_names) {
   const Membership& membership = context_.membership;
   Copies& copies = get_mutable_copies(slice_, role);
   erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });

@@ -29,8 +29,9 @@ std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole ro
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role);
 // The nodes that should keep the blobs that `slice_index` sends to its successor, best first. These
-// are the two owners, which have them anyway, and other nodes in place of an owner that is a compute
-// node. Both slices get the same answer, so an output that is also a start state is stored once.
+// are the two owners, which have them anyway, and other nodes in place of an owner that is a
+// compute node. Both slices get the same answer, so an output that is also a start state is stored
+// once.
 std::vector<std::string> list_link_copy_nodes(const Membership& membership, Run& run,
                                               int slice_index);
 
@@ -81,7 +82,8 @@ class SliceReplicator {
     Instant refused_at = kDistantPast;
   };
 
-  bool replicate(BlobRole role, bool is_first_save, const std::vector<std::string>& preferred_names);
+  bool replicate(BlobRole role, bool is_first_save,
+                 const std::vector<std::string>& preferred_names);
   std::vector<std::string> list_candidates(BlobRole role,
                                            const std::vector<std::string>& preferred_names);
   void request_copy(BlobRole role, const std::string& name, const pb::CopyRequest& request);
