@@ -338,13 +338,12 @@ class Daemon {
       return host_->get_trace().get_busy_seconds() +
              host_->get_gang_statistics().reserved_seconds_total;
     };
-    idle_monitor_.emplace(
-        event_loop_, std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)),
-        get_slot_time_s, [this] {
-          exit_status_.reason =
-              fmt::format("stopping: no work for idle_timeout_s={}", config_.idle_timeout_s);
-          raise(SIGTERM);
-        });
+    idle_monitor_.emplace(event_loop_,
+                          std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)),
+                          get_slot_time_s, [this] {
+                            begin_handover(fmt::format("stopping: no work for idle_timeout_s={}",
+                                                       config_.idle_timeout_s));
+                          });
   }
 
   // The file is fsynced before the roster rows of the same event.

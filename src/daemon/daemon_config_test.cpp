@@ -44,7 +44,7 @@ TEST(DaemonConfigTest, AcceptsFilesAsEditorsSaveThem) {
 
 TEST(DaemonConfigTest, ErrorNamesTheKey) {
   for (const std::string line :
-       {"solve_slot = 1", "solve_slots = 0", "name = 'a/b'", "listen_address = 'host'",
+       {"solve_slot = 1", "solve_slots = -1", "name = 'a/b'", "listen_address = 'host'",
         "listen_address = 7400", "advertised_address = '0.0.0.0:1'",
         "api_listen_address = 'host:1'", "api_url = 'host:1'", "seed_addresses = 'host:1'",
         "seed_addresses = ['host:0']", "disk_share = 0", "cost_scale = nan", "key_file = ''",

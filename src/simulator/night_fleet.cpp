@@ -137,6 +137,7 @@ void NightFleet::replace_node(bool has_notice) {
   if (!machine) return;
   ++replacement_count_;
   machine->has_notice = true;
+  if (has_notice && machine->options.role == pb::NODE_ROLE_COMPUTE) machine->node->terminate();
   loop_.schedule(from_seconds(has_notice ? options_.notice_s : 0), [this, machine] {
     destroy_node(*machine);
     schedule_start(*machine, options_.replacement_delay_s);

@@ -201,7 +201,7 @@ std::string RunCopyCheck::find_candidate(Verification& verification,
     }
   }
   if (verification.phase == Phase::kExhausted) return "";
-  return find_first(rank_eligible_nodes(context_.membership, run_id_, excluded_domains));
+  return find_first(rank_storage_nodes(context_.membership, run_id_, excluded_domains));
 }
 
 void RunCopyCheck::end_attempt(DepartureObstacle obstacle) {

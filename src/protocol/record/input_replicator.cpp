@@ -91,7 +91,7 @@ void InputReplicator::request_spare_copy(int input_index) {
   }
   const uint64_t view_version = membership.get_view_version();
   if (std::exchange(copy.view_version, view_version) != view_version) copy.refusing_names.clear();
-  for (const std::string& name : rank_eligible_nodes(membership, state_.get_run_id(), {})) {
+  for (const std::string& name : rank_storage_nodes(membership, state_.get_run_id(), {})) {
     const pb::Member& member = *membership.find(name);
     if (is_holder(state_.get_summary(), make_reference(member)) ||
         copy.refusing_names.contains(name) ||

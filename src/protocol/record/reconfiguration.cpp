@@ -28,7 +28,7 @@ Members list_candidates(const pb::Register& value, const Membership& membership)
   const pb::RunSummary& summary = value.summary();
   Members others;
   std::set<std::string_view> usable_domains;
-  for (const std::string& name : rank_eligible_nodes(membership, summary.run_id(), {})) {
+  for (const std::string& name : rank_storage_nodes(membership, summary.run_id(), {})) {
     // A node that has just started counts one that died long ago as only suspected.
     if (membership.find(name)->process().is_suspected()) continue;
     others.push_back(membership.find(name));
