@@ -1,11 +1,6 @@
 """Faults and an urgent run, injected while the night is at its peak."""
 
 import argparse
-import contextlib
-import math
-import os
-import random
-import signal
 import threading
 import time
 from dataclasses import dataclass, field
@@ -30,26 +25,6 @@ def count_saved_slices(client: Client) -> int:
     return sum(run.get("accepted_count", 0) for run in client.list_runs())
 
 
-def signal_nodes(cluster: Cluster, names: list[str], signal_number: int) -> None:
-    for node in cluster.local_nodes:
-        if node["name"] in names:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node["pid"], signal_number)
-
-
-def inject_faults(
-    options: argparse.Namespace, cluster: Cluster, disturbances: Disturbances
-) -> None:
-    names = [node["name"] for node in cluster.local_nodes]
-    random.Random(options.first_seed).shuffle(names)
-    kill_count = math.ceil(options.kill_fraction * len(names))
-    pause_count = math.ceil(options.pause_fraction * len(names))
-    disturbances.killed_nodes = names[:kill_count]
-    disturbances.paused_nodes = names[kill_count : kill_count + pause_count]
-    signal_nodes(cluster, disturbances.killed_nodes, signal.SIGKILL)
-    signal_nodes(cluster, disturbances.paused_nodes, signal.SIGSTOP)
-
-
 def disturb_night(
     options: argparse.Namespace,
     cluster: Cluster,
@@ -66,7 +41,8 @@ def disturb_night(
     if night_ended.is_set():
         return None
     disturbances = Disturbances(time.monotonic() - start_time_s)
-    inject_faults(options, cluster, disturbances)
+    if cluster.fleet:
+        disturbances.killed_nodes, disturbances.paused_nodes = cluster.fleet.inject_faults()
     if urgent_job_path:
         disturbances.urgent_run = time_job(cluster.client, urgent_job_path)
     return disturbances

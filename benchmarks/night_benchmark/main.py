@@ -1,6 +1,7 @@
 """Runs the timed part, then the checks, and prints the report."""
 
 import argparse
+import copy
 import json
 import signal
 import sys
@@ -23,9 +24,15 @@ from night_benchmark.checking import (
     select_shard,
 )
 from night_benchmark.client import CommandError, Document, TimedRuns, map_in_parallel
-from night_benchmark.cluster import Cluster, get_speed_sum, open_cluster
+from night_benchmark.cluster import (
+    Cluster,
+    get_speed_sum,
+    open_cluster,
+    start_compute_nodes,
+    start_storage_nodes,
+)
 from night_benchmark.counters import Counters, read_counters, record_counters, sum_counter_increases
-from night_benchmark.disturbances import Disturbances, disturb_night, signal_nodes
+from night_benchmark.disturbances import Disturbances, disturb_night
 from night_benchmark.jobs import write_job
 from night_benchmark.monitoring import (
     Sample,
@@ -46,6 +53,7 @@ from night_benchmark.report import (
     summarize_faults,
     summarize_run,
 )
+from night_benchmark.series import NIGHTS_PER_STORAGE_OUTAGE, measure_idle_cluster
 from night_benchmark.timing import (
     compute_artificial_floor_s,
     find_serial_durations_s,
@@ -77,7 +85,6 @@ def time_night(
     disturbances = future.result()
     if disturbances is None:
         raise CommandError("the night ended before its disturbances; raise --step-cost-us")
-    signal_nodes(cluster, disturbances.paused_nodes, signal.SIGCONT)
     return night, disturbances
 
 
@@ -118,11 +125,15 @@ def measure_night(
     plan = None if options.no_plan else cluster.client.call("plan", *job_paths)[0]
     initial_counters = read_counters(cluster)
     start_time_s = time.monotonic()
+    if cluster.fleet:
+        cluster.fleet.start_night(work_time_s)
     with (
         record_samples(cluster.client) as samples,
         record_counters(cluster, steady_times_s) as readings,
     ):
         night, disturbances = time_night(options, cluster, job_paths, arrival_times_s, urgent_path)
+    if cluster.fleet:
+        cluster.fleet.end_night()
     counted_duration_s = time.monotonic() - start_time_s  # An urgent run may outlast the night.
     print(f"the night took {night.duration_s:.1f} s", file=sys.stderr)
     final_counters = read_counters(cluster)
@@ -152,7 +163,8 @@ def measure_night(
     figures["forecast"] = evaluate_forecast(samples, night)
     if plan:
         figures["plan"] = plan | {"ratio": plan["duration_s"] / night.duration_s}
-    if disturbances and (options.kill_fraction or options.pause_fraction):
+    if options.changes_capacity:
+        disturbances = disturbances or Disturbances(start_time_s=0)
         faults = summarize_faults(options, cluster, disturbances, arrival_times_s, durations_s)
         figures["faults"] = faults | {"live_floor_ratio": night.duration_s / faults["live_floor_s"]}
     if not (urgent_path and urgent_run):
@@ -164,6 +176,39 @@ def measure_night(
         "slowdown": urgent_run.duration_s / idle_run.duration_s,
     }
     return figures, statuses + idle_run.statuses
+
+
+def measure_nights(
+    options: argparse.Namespace, cluster: Cluster, directory: Path
+) -> tuple[Document, list[Document]]:
+    """As measure_night, for --nights. Each night has its own seed and compute nodes."""
+    fleet = cluster.get_fleet()
+    nights: list[Document] = []
+    all_statuses: list[Document] = []
+    for index in range(options.nights):
+        night_options = copy.copy(options)
+        night_options.first_seed += index * options.runs
+        night_options.label += f"-{index + 1}"
+        if index > 0:
+            cluster = start_compute_nodes(options, cluster)
+        stopped_name = None
+        if (index + 1) % NIGHTS_PER_STORAGE_OUTAGE == 0:
+            machine = fleet.storage_machines[
+                index // NIGHTS_PER_STORAGE_OUTAGE % options.storage_nodes
+            ]
+            fleet.destroy_nodes([machine])
+            stopped_name = machine.name
+        figures, statuses = measure_night(night_options, cluster, directory)
+        all_statuses += statuses
+        fleet.destroy_nodes(fleet.compute_machines)
+        cluster = start_storage_nodes(options, directory / "cluster", fleet)
+        night = {
+            "makespan_s": figures["makespan_s"],
+            "live_floor_ratio": figures["faults"]["live_floor_ratio"],
+            "stopped_node": stopped_name,
+        }
+        nights.append(night | measure_idle_cluster(options, cluster))
+    return {"nights": nights}, all_statuses
 
 
 def check_report(options: argparse.Namespace, cluster: Cluster, directory: Path) -> Document:
@@ -188,9 +233,13 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
             statuses = select_shard(cluster.client, options.label, *options.check_only)
             if not statuses:
                 raise CommandError(f"this shard has no run with --label={options.label}")
+        elif options.nights:
+            figures, statuses = measure_nights(options, cluster, directory)
         else:
             options.runs = options.runs or compute_run_count(len(cluster.nodes))
             figures, statuses = measure_night(options, cluster, directory)
+            if options.shrink:
+                cluster.get_fleet().destroy_nodes(cluster.get_fleet().compute_machines)
         runs = [summarize_run(status, figures.get("plan")) for status in statuses]
         if options.no_check:
             runs = add_trajectory_digests(cluster.client, runs)

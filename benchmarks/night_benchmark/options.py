@@ -12,6 +12,7 @@ STANDARD_RUN_COUNT = 40
 NODES_PER_RUN = 12.8
 REPOSITORY = Path(__file__).resolve().parents[2]
 FULL_STEP_COUNT = 200_000
+NOTICE_INTERVAL_COUNT = 30
 REFERENCE_NIGHT = {
     "night": "mixed",
     "grid": "200x200x50",
@@ -38,6 +39,16 @@ def parse_fraction(text: str) -> float:
     if not 0 <= float(text) < 1:
         raise argparse.ArgumentTypeError(f"{text} is invalid; expected 0 <= fraction < 1")
     return float(text)
+
+
+def parse_share(text: str) -> float:
+    if not 0 <= float(text) <= 1:
+        raise argparse.ArgumentTypeError(f"{text} is invalid; expected 0 <= fraction <= 1")
+    return float(text)
+
+
+def parse_counts(text: str) -> list[int]:
+    return [parse_count(count) for count in text.split(",")]
 
 
 def parse_grid(text: str) -> list[int]:
@@ -128,9 +139,33 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_fleet_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("compute nodes").add_argument
+    add("--storage-nodes", type=parse_count, help="the other local nodes are compute nodes")
+    add("--storage-slots", type=int, help="of each storage node; default: the first of --slots")
+    add("--slots", type=parse_counts, default="1", help="the nodes take these counts in turn")
+    add(
+        "--join-fraction",
+        type=parse_positive_number,
+        default=0,
+        help="they join after the submission, within this fraction of the floor",
+    )
+    add("--replace-fraction", type=parse_positive_number, default=0, help="within the floor")
+    add("--notice-fraction", type=parse_share, default=0.5, help="of those; they get SIGTERM first")
+    add("--notice-s", type=parse_positive_number, help="default: 30 heartbeat intervals")
+    add("--replacement-delay-s", type=parse_positive_number, default=0)
+    add("--return-delay-s", type=parse_positive_number, help="until killed nodes are replaced")
+    add("--shrink", action="store_true", help="destroy all compute nodes before the checks")
+    add(
+        "--nights",
+        type=parse_count,
+        help="so many nights in a row, each on new compute nodes; each third lacks a storage node",
+    )
+
+
 def add_disturbance_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("disturbances").add_argument
-    add("--kill-fraction", type=parse_fraction, default=0, help="of the local nodes, rounded up")
+    add("--kill-fraction", type=parse_share, default=0, help="of the local nodes, rounded up")
     add("--pause-fraction", type=parse_fraction, default=0, help="they stay paused to the end")
     add("--external-faults", action="store_true", help="another program injects faults")
     add(
@@ -183,6 +218,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     )
     add_workload_options(parser)
     add_cluster_options(parser)
+    add_fleet_options(parser)
     add_disturbance_options(parser)
     add_output_options(parser)
     options = parser.parse_args(arguments)
@@ -203,11 +239,31 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     if options.case and options.night != "standard":
         parser.error("--case requires --night standard")
     apply_night_defaults(options)
+    check_fleet_options(parser, options)
     return options
+
+
+def check_fleet_options(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
+    if options.storage_nodes:
+        if options.config or options.storage_nodes >= options.nodes:
+            parser.error("--storage-nodes excludes --config, and must be less than --nodes")
+        return
+    for key in ("join_fraction", "replace_fraction", "return_delay_s", "shrink", "nights"):
+        if getattr(options, key):
+            parser.error(f"--{key.replace('_', '-')} requires --storage-nodes")
+    if len(options.slots) > 1 or options.kill_fraction == 1:
+        parser.error("several --slots and --kill-fraction 1 require --storage-nodes")
 
 
 def apply_night_defaults(options: argparse.Namespace) -> None:
     options.executable = options.build_directory / "bin" / "parareal"
+    options.heartbeat_interval_s = (options.heartbeat_interval_ms or 1000) / 1000
+    options.notice_s = options.notice_s or NOTICE_INTERVAL_COUNT * options.heartbeat_interval_s
+    if options.storage_slots is None:
+        options.storage_slots = options.slots[0]
+    options.changes_capacity = bool(options.nights) or any(
+        getattr(options, f"{event}_fraction") for event in ("kill", "pause", "join", "replace")
+    )
     is_uneven = options.night == "uneven"
     options.owners = options.owners or (5 if is_uneven else 1)
     options.speed_spread = options.speed_spread or (2 if is_uneven and not options.config else 1)

@@ -6,10 +6,11 @@ import os
 import statistics
 
 from night_benchmark.client import Document, TimedRuns
-from night_benchmark.cluster import Cluster, compute_live_speed_sum, get_speed_sum
+from night_benchmark.cluster import Cluster, get_speed_sum, list_capacity_changes
 from night_benchmark.disturbances import Disturbances
 from night_benchmark.options import FULL_STEP_COUNT
-from night_benchmark.timing import CapacityLoss, compute_floor_s
+from night_benchmark.series import format_nights
+from night_benchmark.timing import compute_floor_s
 
 REPORT_VERSION = 1
 FULL_SERIAL_DURATION_H = 30
@@ -50,7 +51,7 @@ def compute_figures(
     work_s = sum(run["work_ratio"] * serial_durations_s[run["name"]] for run in night.statuses)
     return {
         "settings": {key: getattr(options, key) for key in SETTING_KEYS},
-        "node_count": len(cluster.nodes),
+        "node_count": len(cluster.fleet.machines) if cluster.fleet else len(cluster.nodes),
         "solve_slot_count": cluster.solve_slot_count,
         "host_core_count": len(os.sched_getaffinity(0)) if cluster.local_nodes else None,
         "serial_duration_s": serial_duration_s,
@@ -74,15 +75,14 @@ def summarize_faults(
     arrival_times_s: list[float],
     serial_durations_s: list[float],
 ) -> Document:
-    lost_names = disturbances.killed_nodes + disturbances.paused_nodes
-    live_speed_sum = compute_live_speed_sum(options, cluster, lost_names)
-    loss = CapacityLoss(disturbances.start_time_s, live_speed_sum)
     speed_sum = get_speed_sum(options, cluster)
+    changes = list_capacity_changes(options, cluster)
     return {
-        "time_s": loss.time_s,
+        "time_s": disturbances.start_time_s,
         "killed_nodes": disturbances.killed_nodes,
         "paused_nodes": disturbances.paused_nodes,
-        "live_floor_s": compute_floor_s(arrival_times_s, serial_durations_s, speed_sum, loss),
+        "replacement_count": cluster.get_fleet().replacement_count,
+        "live_floor_s": compute_floor_s(arrival_times_s, serial_durations_s, speed_sum, changes),
     }
 
 
@@ -98,10 +98,13 @@ def estimate_full_night(figures: Document, steady_duration_s: float | None) -> D
 
 
 def get_exit_code(options: argparse.Namespace, report: Document) -> int:
-    """1 if a run did not complete or failed its check, or a node was blamed without a fault."""
+    """1 after a miss, if a node was blamed without a fault, or if a killed one is still listed."""
     has_faults = options.external_faults or "faults" in report
     has_false_alarm = not has_faults and report.get("health", {}).get("blamed_nodes")
-    return 1 if report["miss_count"] or has_false_alarm else 0
+    has_stale_members = any(
+        night["member_count"] != options.storage_nodes for night in report.get("nights", [])
+    )
+    return 1 if report["miss_count"] or has_false_alarm or has_stale_members else 0
 
 
 def make_report(figures: Document, runs: list[Document]) -> Document:
@@ -187,6 +190,8 @@ def format_health(health: Document) -> list[str]:
 
 def format_report(report: Document) -> str:
     lines = [*format_runs(report["runs"]), ""]
+    if "nights" in report:
+        lines += format_nights(report["nights"])
     if "makespan_s" in report:
         lines += format_figures(report)
     for key, basis in (("full_night", "saved slices"), ("counted_full_night", "counted work")):
@@ -214,7 +219,8 @@ def format_report(report: Document) -> str:
     if faults := report.get("faults"):
         lines.append(
             f"faults       {len(faults['killed_nodes'])} nodes killed and"
-            f" {len(faults['paused_nodes'])} paused after {faults['time_s']:.1f} s"
+            f" {len(faults['paused_nodes'])} paused after {faults['time_s']:.1f} s;"
+            f" {faults.get('replacement_count', 0)} replaced"
         )
         lines.append(
             f"live floor   {faults['live_floor_s']:.1f} s; makespan / live floor ="

@@ -3,6 +3,7 @@
 import argparse
 import itertools
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,7 +12,7 @@ from night_benchmark.jobs import Job
 
 
 @dataclass(frozen=True)
-class CapacityLoss:
+class CapacityChange:
     time_s: float  # Since the first submission.
     live_speed_sum: float  # From then on.
 
@@ -30,18 +31,21 @@ def compute_floor_s(
     arrival_times_s: list[float],
     serial_durations_s: list[float],
     speed_sum: float,
-    loss: CapacityLoss | None = None,
+    changes: Sequence[CapacityChange] = (),
 ) -> float:
     """No schedule ends before the live slots have done the work that arrives from any time on."""
     runs = list(zip(arrival_times_s, serial_durations_s, strict=True))
 
     def compute_end_time_s(start_s: float) -> float:
         work_s = sum(duration_s for arrival_s, duration_s in runs if arrival_s >= start_s)
-        end_s = start_s + work_s / speed_sum
-        if loss is None or end_s <= loss.time_s:
-            return end_s
-        slowdown_time_s = max(start_s, loss.time_s)
-        return slowdown_time_s + (end_s - slowdown_time_s) * speed_sum / loss.live_speed_sum
+        time_s, live_speed_sum = start_s, speed_sum
+        for change in changes:
+            interval_s = max(change.time_s - time_s, 0)
+            if interval_s * live_speed_sum >= work_s:
+                break
+            work_s -= interval_s * live_speed_sum
+            time_s, live_speed_sum = time_s + interval_s, change.live_speed_sum
+        return time_s + work_s / live_speed_sum
 
     return max(map(compute_end_time_s, arrival_times_s))
 

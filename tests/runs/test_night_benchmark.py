@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from night_benchmark.accounting import divide_slot_time_s, extrapolate_counted_duration_s
 from night_benchmark.client import TimedRuns
-from night_benchmark.cluster import compute_cost_scales
+from night_benchmark.fleet import compute_cost_scales
 from night_benchmark.monitoring import (
     Sample,
     compute_steady_duration_s,
@@ -17,7 +17,7 @@ from night_benchmark.monitoring import (
 )
 from night_benchmark.options import parse_options
 from night_benchmark.report import estimate_full_night, format_report
-from night_benchmark.timing import CapacityLoss, compute_floor_s
+from night_benchmark.timing import CapacityChange, compute_floor_s
 from night_benchmark.workload import choose_cases, make_night_jobs
 from support.harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
 
@@ -204,9 +204,27 @@ def test_floor_counts_late_arrivals():
 
 
 def test_live_floor_integrates_the_capacity_that_was_alive():
-    assert compute_floor_s([0, 0], [30, 30], 10, CapacityLoss(time_s=2, live_speed_sum=5)) == 10
-    assert compute_floor_s([0, 9], [30, 10], 10, CapacityLoss(time_s=2, live_speed_sum=5)) == 11
-    assert compute_floor_s([0, 0], [30, 30], 10, CapacityLoss(time_s=7, live_speed_sum=5)) == 6
+    assert compute_floor_s([0, 0], [30, 30], 10, [CapacityChange(2, 5)]) == 10
+    assert compute_floor_s([0, 9], [30, 10], 10, [CapacityChange(2, 5)]) == 11
+    assert compute_floor_s([0, 0], [30, 30], 10, [CapacityChange(7, 5)]) == 6
+    assert compute_floor_s([0], [60], 10, [CapacityChange(2, 0), CapacityChange(5, 20)]) == 7
+
+
+def test_night_with_joins_replacements_and_a_burst_is_checked_after_the_shrink() -> None:
+    fleet = ["--nodes", 9, "--storage-nodes", 3, "--slots", "1,2", "--heartbeat-interval-ms", 500]
+    churn = ["--join-fraction", 0.1, "--replace-fraction", 0.5, "--kill-fraction", 0.3]
+    report = run_night(*SMALL_NIGHT, *fleet, *churn, "--notice-s", 2, "--shrink")
+    assert (report["verified_count"], report["solve_slot_count"]) == (3, 12)
+    assert (report["faults"]["replacement_count"], len(report["faults"]["killed_nodes"])) == (3, 2)
+    assert report["floor_s"] < report["faults"]["live_floor_s"] < report["makespan_s"]
+
+
+def test_nights_in_a_row_leave_only_the_storage_nodes() -> None:
+    fleet = ["--nodes", 5, "--storage-nodes", 3, "--heartbeat-interval-ms", 100]
+    report = run_night(*SMALL_NIGHT, *fleet, "--runs", 1, "--step-cost-us", 500, "--nights", 3)
+    assert report["verified_count"] == 3
+    assert [night["member_count"] for night in report["nights"]] == [3, 3, 3]
+    assert "without node-0" in format_report(report)
 
 
 def test_uneven_night_follows_its_seed(tmp_path):
