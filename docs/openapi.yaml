@@ -53,6 +53,31 @@ paths:
           description: The members.
           content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/demand:
+    get:
+      operationId: getDemand
+      summary: The solve slots that the queue can use, whatever the cluster has at present.
+      parameters:
+        - name: deadline_at_ms
+          in: query
+          description: Asks for the fewest slots with which the queue ends by then, if any count does.
+          schema: { $ref: "#/components/schemas/UnixTimeMs" }
+      responses:
+        "200":
+          description: The demand.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [demand_slots, compute_demand_slots, solve_slots, max_slots_per_solve, active_run_count]
+                properties:
+                  demand_slots: { type: integer }
+                  compute_demand_slots: { type: integer, description: The part that the storage nodes do not provide. }
+                  solve_slots: { type: integer, description: "Those of the live, active nodes." }
+                  max_slots_per_solve: { type: integer, description: Some node needs at least this many slots. }
+                  active_run_count: { type: integer }
+                  meets_deadline: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/nodes/{node_name}/mode:
     parameters:
       - { name: node_name, in: path, required: true, schema: { type: string } }
@@ -232,6 +257,12 @@ paths:
                   minItems: 1
                   maxItems: 256
                   items: { $ref: "#/components/schemas/Job" }
+                solve_slots:
+                  type: integer
+                  minimum: 1
+                  maximum: 1000000
+                  description: Predicts for so many slots in all, instead of the live ones.
+                deadline_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
                 peer_serial_durations_s:
                   type: array
                   items: { type: number, exclusiveMinimum: 0 }
@@ -861,7 +892,13 @@ components:
         duration_s: { type: number, description: Until the last of these jobs ends. }
         expected_finish_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         storage_bytes: { type: integer, description: "That of the jobs, and the copies of their inputs and bundles." }
-        free_disk_bytes: { type: integer }
+        storage_node_count: { type: integer }
+        storage_bytes_per_s: { type: number, description: What the storage nodes receive together. }
+        storage_transfer_s: { type: number, description: The time in which they receive these jobs' saved states. }
+        free_disk_bytes: { type: integer, description: Of the storage nodes. }
+        demand_slots: { type: integer, description: What the active runs and these jobs can use. }
+        min_duration_s: { type: number, description: "Until all of them end, with those slots." }
+        required_slots: { type: integer, description: The fewest with which all of them end by deadline_at_ms. }
         solve_slots: { type: integer }
         active_run_count: { type: integer }
     PlannedJob:

@@ -18,7 +18,7 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, RunStatus
+from parareal.records import AcceptedSlice, Demand, RunStatus
 from parareal.run import Run
 
 __all__ = [
@@ -26,6 +26,7 @@ __all__ = [
     "Client",
     "ClusterUnavailableError",
     "ConfigurationError",
+    "Demand",
     "PararealError",
     "RefusedError",
     "Run",

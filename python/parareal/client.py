@@ -5,6 +5,7 @@ import os
 import tempfile
 import uuid
 from collections.abc import Mapping
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from parareal._jobs import format_job_file, names_plugin, needs_executable, norm
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
-from parareal.records import RunStatus
+from parareal.records import Demand, RunStatus
 from parareal.run import Run
 
 # A submission waits for its model to be created, for up to 120 s, possibly behind others.
@@ -80,6 +81,11 @@ class Client:
         """Returns all runs that are not deleted, oldest first."""
         runs = self._transport.request_json("GET", "/v1/runs")["runs"]
         return [RunStatus.parse_json(run) for run in runs]
+
+    def get_demand(self, *, deadline: datetime | None = None) -> Demand:
+        """Returns the solve slots that the queue can use, or that it needs to end by `deadline`."""
+        query = f"?deadline_at_ms={round(1000 * deadline.timestamp())}" if deadline else ""
+        return Demand.parse_json(self._transport.request_json("GET", f"/v1/cluster/demand{query}"))
 
     def _submit_runs(
         self,

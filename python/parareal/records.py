@@ -54,6 +54,32 @@ class RunStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class Demand:
+    """The solve slots that the queue can use."""
+
+    demand_slots: int
+    compute_demand_slots: int
+    """The part of them that the storage nodes do not provide."""
+    solve_slots: int
+    """Those of all live nodes."""
+    max_slots_per_solve: int
+    """Some node needs at least this many slots."""
+    active_run_count: int
+    meets_deadline: bool | None
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            demand_slots=document["demand_slots"],
+            compute_demand_slots=document["compute_demand_slots"],
+            solve_slots=document["solve_slots"],
+            max_slots_per_solve=document["max_slots_per_solve"],
+            active_run_count=document["active_run_count"],
+            meets_deadline=document.get("meets_deadline"),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class AcceptedSlice:
     """A slice whose end state is certified and fsynced on two machines."""
 

@@ -45,7 +45,7 @@ Endpoint get_registered_model, attach_model;
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 Result<std::string> get_run_id(const Request& request);
 // node_endpoints.cpp
-Endpoint get_health, get_cluster, set_node_mode, get_drain_status, get_trace;
+Endpoint get_health, get_cluster, get_demand, set_node_mode, get_drain_status, get_trace;
 // Fails with kUnavailable if nodes that did not contribute to `list` may have created a run.
 Result<void> check_list_quorum(const pb::ClientResponse& list);
 // metrics_endpoints.cpp

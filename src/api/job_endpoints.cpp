@@ -177,10 +177,11 @@ std::vector<std::string> read_input_report(JsonReader& reader) {
 
 struct PlanRequest {
   std::vector<pb::Job> jobs;
-  std::vector<double> peer_serial_durations_s;
+  PlanOptions options;
 };
 
 Result<PlanRequest> parse_plan_request(const json& body) {
+  constexpr int kMaxPlannedSlotCount = 1'000'000;
   JsonReader reader(body, "the request body");
   const json* documents = reader.get_value("jobs");
   if (documents == nullptr || !documents->is_array() || documents->empty() ||
@@ -195,6 +196,10 @@ Result<PlanRequest> parse_plan_request(const json& body) {
       !(durations->is_array() && std::ranges::all_of(*durations, is_duration))) {
     reader.refuse_value("peer_serial_durations_s", "an array of numbers from 1e-12 to 1e18");
   }
+  PlanOptions options;
+  options.deadline_ms = read_deadline_ms(reader);
+  if (reader.get_value("solve_slots") != nullptr)
+    options.solve_slot_count = reader.get_integer("solve_slots", 1, kMaxPlannedSlotCount);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
 
@@ -204,8 +209,8 @@ Result<PlanRequest> parse_plan_request(const json& body) {
     if (!job) return add_job_index(job.error(), jobs.size(), documents->size());
     jobs.push_back(*std::move(job));
   }
-  return PlanRequest{std::move(jobs),
-                     durations ? durations->get<std::vector<double>>() : std::vector<double>()};
+  if (durations) durations->get_to(options.peer_serial_durations_s);
+  return PlanRequest{std::move(jobs), std::move(options)};
 }
 
 }  // namespace
@@ -295,8 +300,9 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   RETURN_IF_ERROR(plan);
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
-  const PlanOptions options{query.get_integer("sample", 0, 1, 1) == 1,
-                            plan->peer_serial_durations_s, query.get_integer("job", 0, 1, 0) == 1};
+  PlanOptions options = plan->options;
+  options.samples_solvers = query.get_integer("sample", 0, 1, 1) == 1;
+  options.includes_jobs = query.get_integer("job", 0, 1, 0) == 1;
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 

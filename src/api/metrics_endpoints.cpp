@@ -116,9 +116,12 @@ void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast
     finish_time_ms = std::max(finish_time_ms, time_ms);
   }
   writer.add_sample("cluster_solve_slots", "Solve slots of live, active nodes.",
-                    forecast.solve_slot_count);
-  writer.add_sample("cluster_free_disk_bytes", "Free disk space of live, active nodes.",
-                    forecast.free_disk_bytes);
+                    forecast.capacity.solve_slot_count);
+  writer.add_samples("cluster_nodes", "Live, active nodes, by role.", "role",
+                     CountsByLabel{{"storage", forecast.capacity.storage_node_count},
+                                   {"compute", forecast.capacity.compute_node_count}});
+  writer.add_sample("cluster_free_disk_bytes", "Free disk space of live, active storage nodes.",
+                    forecast.capacity.free_disk_bytes);
   writer.add_sample("cluster_expected_finish_timestamp_seconds",
                     "When the last active run is expected to end; 0 without active runs.",
                     finish_time_ms / 1000);
@@ -147,6 +150,8 @@ Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
     MetricWriter writer;
     add_run_metrics(writer, list);
     add_forecast_metrics(writer, service.workload.predict_finish_times());
+    writer.add_sample("cluster_demand_slots", "Solve slots that the active runs can use.",
+                      service.workload.estimate_demand().usable_slot_count);
     respond(writer.make_response());
   };
   service.workload.list_runs({}, forward_errors<pb::ClientResponse>(respond, handle_list));

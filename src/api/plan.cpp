@@ -73,19 +73,25 @@ int64_t estimate_job_blob_bytes(std::span<const ForecastInput> inputs, int node_
 json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
                  const WorkloadForecast& forecast, bool includes_jobs) {
   // Each job's finish depends on the work of all.
-  const bool is_measured = std::ranges::all_of(forecast.additional_runs, &RunForecast::is_measured);
+  const bool is_measured = forecast.capacity.solve_slot_count > 0 &&
+                           std::ranges::all_of(forecast.additional_runs, &RunForecast::is_measured);
   json planned_jobs = json::array();
-  int64_t storage_bytes = estimate_job_blob_bytes(inputs, forecast.node_count);
+  int64_t storage_bytes = estimate_job_blob_bytes(inputs, forecast.capacity.storage_node_count);
+  double storage_transfer_s = 0;
   for (size_t index = 0; index < inputs.size(); ++index) {
     const RunForecast& run = forecast.additional_runs[index];
     storage_bytes += run.storage_size_bytes;
+    storage_transfer_s += run.storage_transfer_s;
     json& job = planned_jobs.emplace_back(format_planned_job(inputs[index].job, run));
     if (includes_jobs) job["details"] = format_job_details(inputs[index].job);
     if (is_measured) job.update(format_duration(run.remaining_s));
     if (run.is_measured) {
       job["serial_duration_s"] = run.serial_s;
-      job["idle_duration_s"] = get_makespan_s(
-          compute_forecast(inputs.subspan(index, 1), forecast.solve_slot_count, forecast.costs));
+      if (forecast.capacity.solve_slot_count > 0) {
+        job["idle_duration_s"] = get_makespan_s(
+            compute_forecast(inputs.subspan(index, 1), forecast.capacity.solve_slot_count,
+                             forecast.costs, forecast.capacity.storage_node_count));
+      }
     } else if (!samples.empty() && !samples[index]) {
       job["warnings"].push_back("the solvers could not be timed, so no finish is predicted: " +
                                 samples[index].error().message);
@@ -93,22 +99,42 @@ json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
   }
   json plan{{"jobs", std::move(planned_jobs)},
             {"storage_bytes", storage_bytes},
-            {"free_disk_bytes", forecast.free_disk_bytes},
-            {"solve_slots", forecast.solve_slot_count},
+            {"storage_node_count", forecast.capacity.storage_node_count},
+            {"storage_bytes_per_s",
+             forecast.capacity.storage_node_count * forecast.costs.transfer_bytes_per_s},
+            {"storage_transfer_s", storage_transfer_s},
+            {"free_disk_bytes", forecast.capacity.free_disk_bytes},
+            {"solve_slots", forecast.capacity.solve_slot_count},
             {"active_run_count", forecast.active_run_count}};
   if (is_measured) plan.update(format_duration(get_makespan_s(forecast.additional_runs)));
   return plan;
 }
 
+void add_demand(const Demand& demand, json& plan) {
+  plan["demand_slots"] = demand.usable_slot_count;
+  if (demand.min_duration_s) plan["min_duration_s"] = *demand.min_duration_s;
+  if (demand.required_slot_count) plan["required_slots"] = *demand.required_slot_count;
+}
+
 }  // namespace
+
+std::optional<int64_t> read_deadline_ms(JsonReader& reader) {
+  constexpr int64_t kMaxTimeMs = int64_t{1} << 53;
+  if (reader.get_value("deadline_at_ms") == nullptr) return std::nullopt;
+  return reader.get_integer("deadline_at_ms", 0, kMaxTimeMs);
+}
 
 void respond_with_plan(Workload& workload, const std::vector<pb::Job>& jobs,
                        const PlanOptions& options, const Responder& respond) {
   const auto handle_samples = [&workload, jobs, options, respond](const Samples& samples) {
     const auto handle_list = [&workload, inputs = make_inputs(jobs, samples, options), samples,
                               options, respond](const pb::ClientResponse&) {
-      respond(make_json_response(format_plan(inputs, samples, workload.predict_finish_times(inputs),
-                                             options.includes_jobs)));
+      json plan = format_plan(inputs, samples,
+                              workload.predict_finish_times(inputs, options.solve_slot_count),
+                              options.includes_jobs);
+      if (options.samples_solvers)
+        add_demand(workload.estimate_demand(inputs, options.deadline_ms), plan);
+      respond(make_json_response(plan));
     };
     workload.list_active_runs(forward_errors<pb::ClientResponse>(respond, handle_list));
   };

@@ -32,6 +32,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/trace", get_trace, true, false},
     Route{"GET", "/metrics/cluster", get_cluster_metrics},
     Route{"GET", "/v1/cluster", get_cluster, true, false},
+    Route{"GET", "/v1/cluster/demand", get_demand},
     Route{"PUT", "/v1/nodes/:node_name/mode", set_node_mode, true, false},
     Route{"GET", "/v1/nodes/:node_name/drain", get_drain_status},
     Route{"PUT", "/v1/blobs/:sha256", nullptr},

@@ -131,27 +131,36 @@ void Workload::sample_run(const ForecastInput& input, const std::function<void()
   count_blob();
 }
 
-WorkloadForecast Workload::predict_finish_times(
+std::vector<ForecastInput> Workload::list_inputs(
     std::span<const ForecastInput> additional_jobs) const {
-  const int64_t now_ms = get_unix_time_ms();
-  WorkloadForecast result{{},
-                          backend_.get_cost_snapshot(),
-                          active_runs_.size(),
-                          {},
-                          solve_slot_count_,
-                          free_disk_bytes_,
-                          node_count_};
   std::vector<ForecastInput> inputs;
   inputs.reserve(active_runs_.size() + additional_jobs.size());
   for (const auto& [run_id, run] : active_runs_) inputs.push_back(run.input);
   inputs.insert(inputs.end(), additional_jobs.begin(), additional_jobs.end());
-  const std::vector<RunForecast> forecasts =
-      compute_forecast(inputs, solve_slot_count_, result.costs);
+  return inputs;
+}
+
+Demand Workload::estimate_demand(std::span<const ForecastInput> additional_jobs,
+                                 std::optional<int64_t> deadline_ms) const {
+  std::optional<double> timeout_s;
+  if (deadline_ms) timeout_s = 1e-3 * static_cast<double>(*deadline_ms - get_unix_time_ms());
+  return parareal::estimate_demand(list_inputs(additional_jobs), backend_.get_cost_snapshot(),
+                                   capacity_.storage_node_count, timeout_s);
+}
+
+WorkloadForecast Workload::predict_finish_times(std::span<const ForecastInput> additional_jobs,
+                                                std::optional<int> solve_slot_count) const {
+  const int64_t now_ms = get_unix_time_ms();
+  WorkloadForecast result{{}, backend_.get_cost_snapshot(), active_runs_.size(), {}, capacity_};
+  const int slot_count = solve_slot_count.value_or(capacity_.solve_slot_count);
+  result.capacity.solve_slot_count = slot_count;
+  const std::vector<RunForecast> forecasts = compute_forecast(
+      list_inputs(additional_jobs), slot_count, result.costs, capacity_.storage_node_count);
 
   auto forecast = forecasts.begin();
   for (const auto& [run_id, run] : active_runs_) {
     // Without a known capacity and solve time, a prediction would be arbitrary.
-    if (solve_slot_count_ > 0 && forecast->is_measured) {
+    if (slot_count > 0 && forecast->is_measured) {
       result.finish_times_ms[run_id] = add_seconds(now_ms, forecast->remaining_s);
     }
     ++forecast;
@@ -205,14 +214,19 @@ void Workload::record_run_list(const pb::ClientResponse& list,
 }
 
 void Workload::record_capacity(const pb::ClusterStatus& cluster) {
-  solve_slot_count_ = 0;
-  free_disk_bytes_ = 0;
-  node_count_ = 0;
+  capacity_ = {};
   for (const pb::MemberStatus& member : cluster.members()) {
     if (!member.is_alive() || member.mode() != pb::NODE_MODE_ACTIVE) continue;
-    solve_slot_count_ += member.solve_slot_count();
-    free_disk_bytes_ += member.free_disk_bytes();
-    ++node_count_;
+    capacity_.solve_slot_count += member.solve_slot_count();
+    if (member.role() == pb::NODE_ROLE_COMPUTE) {
+      ++capacity_.compute_node_count;
+      continue;
+    }
+    ++capacity_.storage_node_count;
+    capacity_.storage_slot_count += member.solve_slot_count();
+    capacity_.max_storage_node_slot_count =
+        std::max(capacity_.max_storage_node_slot_count, member.solve_slot_count());
+    capacity_.free_disk_bytes += member.free_disk_bytes();
   }
 }
 

@@ -11,18 +11,26 @@
 
 #include "api/node_client.h"
 #include "api/solver_sampler.h"
-#include "forecast/forecast.h"
+#include "forecast/demand.h"
 
 namespace parareal::api {
+
+// Of the live, active nodes.
+struct Capacity {
+  int solve_slot_count = 0;
+  int storage_slot_count = 0;
+  int max_storage_node_slot_count = 0;
+  int storage_node_count = 0;
+  int compute_node_count = 0;
+  int64_t free_disk_bytes = 0;  // Of the storage nodes.
+};
 
 struct WorkloadForecast {
   std::map<std::string, int64_t> finish_times_ms;  // Unix time, by the ID of a timed run.
   CostSnapshot costs;
   size_t active_run_count = 0;
   std::vector<RunForecast> additional_runs;
-  int solve_slot_count = 0;
-  int64_t free_disk_bytes = 0;
-  int node_count = 0;
+  Capacity capacity;
 };
 
 // A run's finish time depends on all other runs, and listing those costs one quorum read each.
@@ -47,7 +55,13 @@ class Workload {
   void sample_untimed_runs(const std::function<void()>& callback);
   SolverSampler& get_sampler() { return sampler_; }
 
-  WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {}) const;
+  const Capacity& get_capacity() const { return capacity_; }
+  size_t get_active_run_count() const { return active_runs_.size(); }
+  // `solve_slot_count` replaces that of the live nodes.
+  WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {},
+                                        std::optional<int> solve_slot_count = {}) const;
+  Demand estimate_demand(std::span<const ForecastInput> additional_jobs = {},
+                         std::optional<int64_t> deadline_ms = {}) const;
 
  private:
   struct ActiveRun {
@@ -56,6 +70,7 @@ class Workload {
     bool is_stalled = false;
   };
 
+  std::vector<ForecastInput> list_inputs(std::span<const ForecastInput> additional_jobs) const;
   void load_run_list(const pb::ClientRequest::ListRuns& options,
                      Callback<pb::ClientResponse> callback);
   void sample_run(const ForecastInput& input, const std::function<void()>& callback);
@@ -71,9 +86,7 @@ class Workload {
   Scheduler schedule_;
   SolverSampler sampler_{backend_};
   std::map<std::string, ActiveRun> active_runs_;
-  int solve_slot_count_ = 0;
-  int64_t free_disk_bytes_ = 0;
-  int node_count_ = 0;
+  Capacity capacity_;
   std::optional<std::chrono::steady_clock::time_point> last_listing_time_;
 };
 

@@ -25,6 +25,7 @@ void add_commands(Command& root) {
   add_cluster_up_command(cluster);
   add_cluster_down_command(cluster);
   add_cluster_status_command(cluster);
+  add_cluster_demand_command(cluster);
   add_cluster_init_command(cluster);
   add_cluster_create_command(cluster);
   add_cluster_recover_command(cluster);

@@ -315,7 +315,9 @@ class Daemon {
     backend_.emplace(BackendServices{
         event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, *bundle_resolver_,
         *worker_pool_,
-        [this, services] { return collect_metrics(services, link_context_->statistics, *host_); },
+        [this, services] {
+          return collect_metrics(config_.node, services, link_context_->statistics, *host_);
+        },
         [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
           sample_job(event_loop_.get_executor(), *store_, problem_completer_->get_command(),
                      config_.cost_scale, job, callback);

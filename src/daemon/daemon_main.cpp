@@ -101,7 +101,7 @@ CLI::Option* add_join_options(CLI::App& app, JoinOptions& options) {
       ->check(refuse_empty_path);
   add_key_options(app, options.keys);
   for (CLI::Option* option : app.get_options()) {
-    if (option->get_group() == group && option != join) option->needs(join);
+    if (option->get_group() == group && option != join) option->needs(join)->take_last();
   }
   return join;
 }

@@ -6,7 +6,7 @@
 
 namespace parareal {
 
-std::vector<api::Metric> collect_metrics(const NodeServices& services,
+std::vector<api::Metric> collect_metrics(const NodeConfig& config, const NodeServices& services,
                                          const TransportStatistics& transport,
                                          const NodeHost& host) {
   std::vector<api::Metric> metrics;
@@ -14,6 +14,8 @@ std::vector<api::Metric> collect_metrics(const NodeServices& services,
     metrics.push_back({name, help, static_cast<double>(value)});
   };
 
+  add_metric("compute_node", config.role == pb::NODE_ROLE_COMPUTE,
+             "1 on a compute node, and 0 on a storage node.");
   add_metric("busy_seconds_total", host.get_trace().get_busy_seconds(),
              "Time that tasks held a solve slot.");
   const TaskTotals tasks = host.get_trace().get_totals(api::SpanRole::kTask);

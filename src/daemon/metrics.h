@@ -8,7 +8,7 @@
 
 namespace parareal {
 
-std::vector<api::Metric> collect_metrics(const NodeServices& services,
+std::vector<api::Metric> collect_metrics(const NodeConfig& config, const NodeServices& services,
                                          const TransportStatistics& transport,
                                          const NodeHost& host);
 

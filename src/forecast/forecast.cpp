@@ -8,6 +8,7 @@
 
 #include "forecast/run_model.h"
 #include "protocol/runs/storage_estimate.h"
+#include "scheme/selection/method.h"
 
 namespace parareal {
 namespace {
@@ -99,10 +100,32 @@ double compute_mean_fine_solve_s(std::span<const ForecastInput> inputs, const Co
   return measured_count > 0 ? total_s / measured_count : kDefaultFineSolveS;
 }
 
+// Two copies of each output and its diagnostics and, unless the run is sequential, of a start state
+// or coarse state.
+double estimate_saved_bytes(const pb::Problem& problem) {
+  const int state_count =
+      (get_method(problem) == Method::kSequential ? 1 : 2) * problem.slice_count();
+  return 2.0 * static_cast<double>(state_count * problem.state_size_bytes() +
+                                   problem.output_plan().size_bytes());
+}
+
+// The links serve the runs in the order in which they would otherwise end.
+void apply_storage_bandwidth(std::vector<RunForecast>& forecasts) {
+  std::vector<RunForecast*> runs;
+  for (RunForecast& forecast : forecasts) runs.push_back(&forecast);
+  std::ranges::stable_sort(runs, {}, &RunForecast::remaining_s);
+  double transfer_s = 0;
+  for (RunForecast* run : runs) {
+    transfer_s += run->storage_transfer_s;
+    run->remaining_s = std::max(run->remaining_s, transfer_s);
+  }
+}
+
 }  // namespace
 
 std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
-                                          int solve_slot_count, const CostSnapshot& costs) {
+                                          int solve_slot_count, const CostSnapshot& costs,
+                                          int storage_node_count) {
   const double mean_solve_s = compute_mean_fine_solve_s(inputs, costs);
   std::vector<RunForecast> forecasts;
   std::vector<RunModel> models;
@@ -118,10 +141,14 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                                                  input.work_ratio, accepted_share),
                          .result_size_bytes = problem.state_size_bytes() * problem.slice_count(),
                          .storage_size_bytes = estimate_storage_bytes(problem)});
+    if (storage_node_count == 0) continue;
+    forecasts.back().storage_transfer_s = (1 - accepted_share) * estimate_saved_bytes(problem) /
+                                          (storage_node_count * costs.transfer_bytes_per_s);
   }
   finish_runs(inputs, models, std::max(solve_slot_count, 1));
   for (size_t index = 0; index < models.size(); ++index)
     forecasts[index].remaining_s = models[index].get_finish_time_s();
+  apply_storage_bandwidth(forecasts);
   return forecasts;
 }
 

@@ -31,13 +31,16 @@ struct RunForecast {
   double work_ratio = 0;           // W of the whole run.
   int64_t result_size_bytes = 0;   // One copy of every slice's output.
   int64_t storage_size_bytes = 0;  // What admission reserves.
+  double storage_transfer_s = 0;   // For which its unsaved slices occupy all storage nodes' links.
 };
 
 // `inputs` are all unfinished runs, and the result has their order. A continuation of one of them
 // starts when that one ends, and has its step time unless sampled. `solve_slot_count` is the total
-// of the live, active nodes; a count below 1 is treated as 1. Takes O(inputs.size()^2) time.
+// of the live, active nodes; a count below 1 is treated as 1. Unless `storage_node_count` is 0, no
+// run ends before so many nodes can have received its saved states. Takes O(inputs.size()^2) time.
 std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
-                                          int solve_slot_count, const CostSnapshot& costs);
+                                          int solve_slot_count, const CostSnapshot& costs,
+                                          int storage_node_count = 0);
 
 // The largest remaining_s.
 double get_makespan_s(std::span<const RunForecast> runs);

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "forecast/demand.h"
+
 namespace parareal {
 namespace {
 
@@ -51,6 +53,42 @@ TEST(ForecastTest, UnsplitSequentialRunTakesItsSampledTimeWhateverItsArtificialC
   EXPECT_NEAR(run.remaining_s / kSerialS, 1, 0.01);
   input.sample.reset();
   EXPECT_FALSE(compute_forecast({&input, 1}, 512, {})[0].is_measured);
+}
+
+TEST(ForecastTest, StorageLinksBoundTheMakespan) {
+  const std::vector inputs(10, make_sequential_run(/*max_tile_count=*/400));
+  CostSnapshot costs;
+  costs.transfer_bytes_per_s = 10e6;
+  const double transfer_s = 10 * kSliceCount * 2 * 16e6 / (2 * costs.transfer_bytes_per_s);
+  EXPECT_DOUBLE_EQ(get_makespan_s(compute_forecast(inputs, 4000, costs, 2)), transfer_s);
+  EXPECT_EQ(get_makespan_s(compute_forecast(inputs, 4000, costs, 100)),
+            predict_makespan_s(inputs, 4000, costs));
+}
+
+TEST(DemandTest, MoreThanTheUsableSlotsGainNothing) {
+  const std::vector inputs{make_sequential_run(), make_sequential_run(16), make_windowed_run()};
+  EXPECT_EQ(estimate_demand({}, {}, 0).usable_slot_count, 0);
+  EXPECT_EQ(estimate_demand(std::span(inputs).first(2), {}, 0).usable_slot_count, 1 + 16);
+  const int slot_count = estimate_demand(inputs, {}, 0).usable_slot_count;
+  EXPECT_NEAR(predict_makespan_s(inputs, slot_count) / predict_makespan_s(inputs, 4000), 1, 0.01);
+}
+
+TEST(DemandTest, ContinuationCountsOnceItsPredecessorHasEnded) {
+  std::vector inputs{make_sequential_run(), make_sequential_run(16)};
+  inputs[1].run_id = "continuation";
+  inputs[1].job.set_awaits_predecessor(true);
+  inputs[1].job.set_predecessor_run_id(inputs[0].run_id);
+  EXPECT_EQ(estimate_demand(inputs, {}, 0).usable_slot_count, 1);
+  EXPECT_EQ(estimate_demand(std::span(inputs).last(1), {}, 0).usable_slot_count, 16);
+}
+
+TEST(DemandTest, RequiredSlotsAreTheFewestThatMeetTheDeadline) {
+  const std::vector inputs(5, make_sequential_run(400));
+  const double timeout_s = kSerialS / 10;
+  const int slot_count = estimate_demand(inputs, {}, 0, timeout_s).required_slot_count.value_or(0);
+  EXPECT_LE(predict_makespan_s(inputs, slot_count), timeout_s);
+  EXPECT_GT(predict_makespan_s(inputs, slot_count - 1), timeout_s);
+  EXPECT_FALSE(estimate_demand(inputs, {}, 0, /*timeout_s=*/1).required_slot_count);
 }
 
 TEST(ForecastTest, AwaitedRecomputationDelaysTheFinish) {

@@ -173,11 +173,22 @@ class Night {
       }
       work_samples_s_.push_back(work_s);
       record_disk_usage();
+      if (options_.progress_file) print_progress();
       forecast_samples_s_.push_back(predict_makespan_s());
       loop_.run_for(from_seconds(solve_s_ / kSamplesPerSolve));
       loop_.require(get_elapsed_s() - progress_time_s_ < timeout_s,
                     "liveness: no slice was accepted since {:.0f} s", progress_time_s_);
     }
+  }
+
+  void print_progress() const {
+    int saved_count = 0;
+    for (const pb::RunStatus& status : statuses_) saved_count += status.accepted_count();
+    fmt::print(
+        options_.progress_file,
+        "at {:.0f} s: {} slices saved, {} live slots, {:.0f} s of work in {:.0f} s of capacity\n",
+        get_elapsed_s(), saved_count, fleet_.count_live_slots(), work_samples_s_.back(),
+        fleet_.integrate_capacity_s(get_elapsed_s()));
   }
 
   void record_disk_usage() {

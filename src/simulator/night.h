@@ -82,6 +82,7 @@ struct NightOptions {
   std::string cache_directory = "build/night-recordings";
   int thread_count = 1;
   std::FILE* log_file = nullptr;
+  std::FILE* progress_file = nullptr;
   bool should_measure_traffic = false;
 };
 

@@ -187,6 +187,9 @@ void add_night_cluster_options(CLI::App& command, NightOptions& options) {
   command.add_flag("--traffic", options.should_measure_traffic, "Count the messages by kind");
   command.add_flag_callback(
       "--log", [&options] { options.log_file = stdout; }, "Print every event");
+  command.add_flag_callback(
+      "--progress", [&options] { options.progress_file = stderr; },
+      "Print the saved slices over time");
 }
 
 int run_command(int argument_count, char** arguments) {

@@ -76,6 +76,7 @@ def exercise_node_operations(api):
     for file_name in re.findall(r'"page/([^"]+)"', page):
         assert api.call("getPageFile", file_name=file_name)
     assert api.call("getHealth")["alive_node_count"] == 4
+    assert api.call("getDemand")["solve_slots"] == 4
     node_name = api.call("getCluster")["answering_node"]
     api.call("setNodeMode", {"mode": "active"}, node_name=node_name)
     assert api.call("getDrainStatus", node_name=node_name)["obstacle"]["code"] == "not_draining"

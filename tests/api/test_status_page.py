@@ -63,6 +63,18 @@ def test_every_run_and_node_is_shown_without_horizontal_scrolling(browser, serve
     assert TOKEN not in browser.current_url
 
 
+def test_departed_compute_nodes_are_no_warning(browser, server) -> None:
+    for index, node in enumerate(server.nodes):
+        node.update(role="storage" if index < 5 else "compute", alive=index < 25, mode="active")
+    open_dashboard(browser, server)
+    assert browser.count_elements("#node-grid .departed") == 487
+    assert "node-" not in browser.get_text("#warnings")
+    assert "5 / 5" in browser.get_text("#summary")
+    assert "20 compute nodes" in browser.get_text("#summary")
+    browser.get_element("#node-filter").send_keys("role:storage")
+    wait_until(lambda: browser.get_texts("#node-rows .role") == ["storage"] * 5)
+
+
 def test_page_shows_nothing_until_the_right_token_is_entered(browser, server):
     browser.open_page(server.url)
     browser.get_element("#token-input").send_keys("wrong", Keys.ENTER)

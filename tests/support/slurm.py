@@ -1,9 +1,12 @@
-"""Starts night.sbatch with mocks of the Slurm commands."""
+"""Starts the batch scripts with mocks of the Slurm commands."""
 
 import contextlib
 import os
 import signal
 import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
 
 from support.harness import BINARY_DIRECTORY, REPOSITORY
 
@@ -19,9 +22,18 @@ MOCKS = {
 }
 
 
-@contextlib.contextmanager
 def start_night(directory, mocks, jobs, **variables):
-    """Runs the script with the output directory `directory`/results, and kills it afterwards."""
+    """Runs night.sbatch with the output directory `directory`/results."""
+    return start_script(
+        "night.sbatch", directory, mocks, [directory / "results", *jobs], **variables
+    )
+
+
+@contextlib.contextmanager
+def start_script(
+    script_name: str, directory: Path, mocks: dict[str, str], arguments: list[Any], **variables: str
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Kills the script and its nodes afterwards."""
     for name, script in mocks.items():
         (directory / name).write_text(f"#!/bin/bash\n{script}\n")
         (directory / name).chmod(0o755)
@@ -33,7 +45,7 @@ def start_night(directory, mocks, jobs, **variables):
         "SLURM_CPUS_PER_TASK": "1",
         "PARAREAL_INIT_OPTIONS": "--listen-on-host",
     }
-    command = ["bash", REPOSITORY / "packaging/slurm/night.sbatch", directory / "results", *jobs]
+    command = ["bash", REPOSITORY / "packaging/slurm" / script_name, *arguments]
     with subprocess.Popen(command, env=environment | variables, start_new_session=True) as process:
         try:
             yield process

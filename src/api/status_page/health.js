@@ -2,6 +2,7 @@
 
 import { createElement, getElement, joinNodes, setText, updateChildren } from "./dom.js";
 import { formatClock, formatQuantity } from "./format.js";
+import { isStorageNode } from "./node_conditions.js";
 import { createNodeLinks } from "./node_links.js";
 import { listWarnings } from "./warnings.js";
 
@@ -9,7 +10,8 @@ import { listWarnings } from "./warnings.js";
 function describeLostMajority(clusterPoller, runPoller) {
   if (!clusterPoller.value || clusterPoller.isStale) return "";
   if (runPoller.value && !runPoller.isStale) return "";
-  const members = clusterPoller.value.nodes.filter((node) => node.mode !== "removed");
+  const members =
+    clusterPoller.value.nodes.filter((node) => isStorageNode(node) && node.mode !== "removed");
   const liveCount = members.filter((node) => node.alive).length;
   if (2 * liveCount > members.length) return "";
   return `it reaches only ${liveCount} of ${members.length} nodes, and needs a majority`;

@@ -8,8 +8,8 @@ const MAX_TRANSIENT_REFERENCE_MS = 30_000;
 const deathTimesMs = new Map();
 
 function describeModes(nodes) {
-  return nodes.map((node) => [node.name, node.mode_version, node.mode === "active" && node.alive])
-    .join();
+  return nodes.filter(isStorageNode)
+    .map((node) => [node.name, node.mode_version, node.mode === "active" && node.alive]).join();
 }
 
 // A drain status holds until the node's mode changes. That of a live node depends on the majority,
@@ -30,8 +30,13 @@ export async function loadDrainStatuses(nodes, previousStatuses) {
     const modes = node.alive ? describeModes(nodes) : null;
     return [node.name, { ...status, modeVersion: node.mode_version, modes }];
   };
-  const drainingNodes = nodes.filter((node) => node.mode === "draining");
+  const drainingNodes =
+    nodes.filter((node) => node.mode === "draining" && (node.alive || isStorageNode(node)));
   return new Map(await Promise.all(drainingNodes.map(loadEntry)));
+}
+
+export function isStorageNode(node) {
+  return node.role !== "compute";
 }
 
 export function isDiskFull(node) {
@@ -46,6 +51,7 @@ export function acceptsWork(node) {
 
 function getCondition(node, drainStatus) {
   if (node.mode === "removed") return "removed";
+  if (!node.alive && !isStorageNode(node)) return "departed";
   if (node.mode === "draining") {
     if (drainStatus?.safe_to_stop) return node.alive ? "drained" : "stopped";
     const deadDurationMs = node.alive ? 0 : Date.now() - deathTimesMs.get(node.name);
@@ -60,7 +66,7 @@ function getCondition(node, drainStatus) {
 // Returns copies of `nodes` with the fields `condition` and `drainObstacle`.
 export function addConditions(nodes, drainStatuses) {
   return nodes.map((node) => {
-    if (node.alive) deathTimesMs.delete(node.name);
+    if (node.alive || !isStorageNode(node)) deathTimesMs.delete(node.name);
     else if (!deathTimesMs.has(node.name)) deathTimesMs.set(node.name, Date.now());
     const status = findDrainStatus(node, nodes, drainStatuses);
     const condition = getCondition(node, status);

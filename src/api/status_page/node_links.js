@@ -3,6 +3,7 @@
 import { getToken } from "./api.js";
 import { createElement } from "./dom.js";
 import { compareText } from "./format.js";
+import { isStorageNode } from "./node_conditions.js";
 
 const MAX_LINK_COUNT = 5;
 const MAX_PROBE_COUNT = 32;
@@ -43,7 +44,7 @@ function createNodeLink(node) {
 // A probe also fails if the browser does not yet trust that node's certificate, so without any
 // answer the links are spread over the failure domains.
 export function createNodeLinks(cluster) {
-  const nodes = cluster.nodes.filter((node) =>
+  const nodes = cluster.nodes.filter(isStorageNode).filter((node) =>
     node.alive && node.name !== cluster.answering_node && /^https?:\/\//.test(node.api_url));
   nodes.sort((left, right) =>
     compareText(left.failure_domain, right.failure_domain) || compareText(left.name, right.name));

@@ -2,11 +2,14 @@
 
 import { createBadge, createElement, getElement, renderLegend, updateChildren } from "./dom.js";
 import { MISSING_VALUE, compareText, formatBytes, formatPercent } from "./format.js";
+import { isStorageNode } from "./node_conditions.js";
 import { Table } from "./table.js";
 
 // The conditions that need attention come first.
-const CONDITIONS =
-  ["down", "disk-full", "faulty", "relayed", "draining", "drained", "stopped", "up", "removed"];
+const CONDITIONS = [
+  "down", "disk-full", "faulty", "relayed", "draining", "drained", "stopped", "up", "departed",
+  "removed",
+];
 const CONDITION_NOTES = {
   draining: "not yet safe to stop", drained: "safe to stop", stopped: "no run refers to it",
 };
@@ -28,6 +31,10 @@ function describeLoad(node) {
   return node.load >= MIN_BUSY_LOAD ? "busy" : "idle";
 }
 
+function getRole(node) {
+  return isStorageNode(node) ? "storage" : "compute";
+}
+
 function createTextColumn(label, className, getText) {
   return { label, className, getSortValue: getText, createContent: getText };
 }
@@ -38,6 +45,7 @@ const COLUMNS = [
     label: "State", className: "state", createContent: (node) => createBadge(node.condition),
     getSortValue: (node) => CONDITIONS.indexOf(node.condition),
   },
+  createTextColumn("Role", "role muted", getRole),
   {
     label: "Load of slots", className: "load number", getSortValue: (node) => node.load,
     createContent: (node) =>
@@ -64,6 +72,7 @@ export class NodeList {
     getKey: (node) => node.name,
     getSearchFields: (node) => ({
       name: node.name, state: node.condition, domain: node.failure_domain, load: describeLoad(node),
+      role: getRole(node),
     }),
   });
 
@@ -78,7 +87,8 @@ export class NodeList {
 
   // Each node has its `condition`.
   update(unsortedNodes) {
-    const nodes = unsortedNodes.toSorted((left, right) => compareText(left.name, right.name));
+    const nodes = unsortedNodes.toSorted((left, right) =>
+      isStorageNode(right) - isStorageNode(left) || compareText(left.name, right.name));
     updateChildren(getElement("node-grid"), nodes.map(createSquare));
     this.#table.update(nodes.toSorted((left, right) =>
       CONDITIONS.indexOf(left.condition) - CONDITIONS.indexOf(right.condition)));

@@ -3,9 +3,10 @@
 import { isActive } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import {
-  MISSING_VALUE, formatBytes, formatCount, formatDuration, formatPercent, formatTime,
+  MISSING_VALUE, formatBytes, formatCount, formatDuration, formatPercent, formatQuantity,
+  formatTime,
 } from "./format.js";
-import { acceptsWork } from "./node_conditions.js";
+import { acceptsWork, isStorageNode } from "./node_conditions.js";
 
 function computeSum(items, getValue) {
   return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
@@ -72,21 +73,23 @@ function createWorkTile(runs) {
 }
 
 function createNodeTiles(nodes) {
-  const members = nodes.filter((node) => node.mode !== "removed");
+  const members = nodes.filter((node) => isStorageNode(node) && node.mode !== "removed");
   const liveNodes = members.filter((node) => node.alive);
   const downCount = members.filter((node) => node.condition === "down").length;
-  const workingNodes = members.filter(acceptsWork);
+  const workingNodes = nodes.filter(acceptsWork);
+  const computeCount = nodes.filter((node) => node.alive && !isStorageNode(node)).length;
+  const computeNote = computeCount > 0 ? `; ${formatQuantity(computeCount, "compute node")}` : "";
   const slotCount = computeSum(workingNodes, (node) => node.solve_slots);
   const busyCount = computeSum(workingNodes, (node) => node.load * node.solve_slots);
-  const freeBytes = computeSum(workingNodes, (node) => node.free_disk_bytes);
+  const freeBytes = computeSum(workingNodes.filter(isStorageNode), (node) => node.free_disk_bytes);
   return [
     createTile(
-      "Live nodes", `${liveNodes.length} / ${members.length}`,
+      "Live storage nodes", `${liveNodes.length} / ${members.length}`,
       downCount > 0 ? `${downCount} down` : `${formatBytes(freeBytes)} of disk free`, downCount > 0,
     ),
     createTile(
       "Load", formatPercent(busyCount / Math.max(1, slotCount)),
-      `of ${formatCount(slotCount)} solve slots`, slotCount === 0,
+      `of ${formatCount(slotCount)} solve slots${computeNote}`, workingNodes.length === 0,
     ),
   ];
 }

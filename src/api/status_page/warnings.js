@@ -3,7 +3,7 @@
 import { isActive } from "./api.js";
 import { createRunLink, joinNodes } from "./dom.js";
 import { compareText, formatDuration, formatQuantity, getRunLabel } from "./format.js";
-import { acceptsWork, isDiskFull } from "./node_conditions.js";
+import { acceptsWork, isDiskFull, isStorageNode } from "./node_conditions.js";
 
 // A run that waits for solve slots has no stall_cause. It is reported once its next slice has taken
 // this long, and this many times as long as its mean slice.
@@ -38,11 +38,12 @@ function groupByCause(items, noun, getCause, createLabel) {
 }
 
 function listNodeWarnings(nodes) {
-  const members = nodes.filter((node) => node.mode !== "removed")
+  const members = nodes.filter((node) => !["removed", "departed"].includes(node.condition))
     .sort((left, right) => compareText(left.name, right.name));
   const group = (getCause, createLabel = (node) => node.name) =>
     groupByCause(members, "node", getCause, createLabel);
-  const domainCount = new Set(members.filter(acceptsWork).map((node) => node.failure_domain)).size;
+  const storageNodes = members.filter((node) => isStorageNode(node) && acceptsWork(node));
+  const domainCount = new Set(storageNodes.map((node) => node.failure_domain)).size;
   const capacityWarning = [
     "No node accepts work: each one is down, draining, faulty or out of disk space.",
     "Only one failure domain accepts work, and saving a slice needs two.",

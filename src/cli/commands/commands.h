@@ -23,6 +23,7 @@ void add_trace_command(Command& parent);
 void add_cluster_up_command(Command& parent);
 void add_cluster_down_command(Command& parent);
 void add_cluster_status_command(Command& parent);
+void add_cluster_demand_command(Command& parent);
 void add_cluster_init_command(Command& parent);
 void add_cluster_create_command(Command& parent);
 void add_cluster_recover_command(Command& parent);

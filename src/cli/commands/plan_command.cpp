@@ -15,6 +15,19 @@ std::string format_optional_duration(const json& object, const char* key) {
   return object.contains(key) ? format_duration(object[key]) : "-";
 }
 
+std::string format_limits(const json& plan) {
+  std::string text = fmt::format("\n{} storage nodes receive the saved states in {}, at {}/s",
+                                 plan.at("storage_node_count").dump(),
+                                 format_duration(plan.at("storage_transfer_s")),
+                                 format_size(plan.at("storage_bytes_per_s")));
+  text += fmt::format("\nthe queue with these jobs can use {} solve slots",
+                      plan.at("demand_slots").dump());
+  if (plan.contains("min_duration_s"))
+    text += ", and would then take " + format_duration(plan["min_duration_s"]);
+  if (plan.at("solve_slots") == 0) text += "\nno solve slot is live; --slots N predicts the finish";
+  return text;
+}
+
 std::string format_plan(const json& plan) {
   std::vector<std::vector<std::string>> rows{{"NAME", "W", "STORAGE", "SERIAL", "DURATION"}};
   std::string scheme_lines;
@@ -32,6 +45,7 @@ std::string format_plan(const json& plan) {
       "{}{}\nstorage {} of {} free; {} solve slots; {} active runs", format_table(rows),
       scheme_lines, format_size(plan.at("storage_bytes")), format_size(plan.at("free_disk_bytes")),
       plan.at("solve_slots").dump(), plan.at("active_run_count").dump());
+  text += format_limits(plan);
   if (plan.contains("expected_finish_at_ms")) {
     text += fmt::format("\nexpected finish {}, in {}", format_time(plan["expected_finish_at_ms"]),
                         format_optional_duration(plan, "duration_s"));
@@ -39,18 +53,22 @@ std::string format_plan(const json& plan) {
   if (plan.contains("meets_deadline")) {
     text += fmt::format("\nthe deadline {} is {}", format_time(plan.at("deadline_at_ms")),
                         plan["meets_deadline"] ? "met" : "MISSED");
+    if (plan.contains("required_slots"))
+      text += fmt::format("; the whole queue needs {} solve slots for it",
+                          plan["required_slots"].dump());
   }
   return text;
 }
 
 Result<void> check_deadline(int64_t deadline_ms, json& plan) {
-  if (!plan.contains("expected_finish_at_ms")) {
+  const bool has_finish = plan.contains("expected_finish_at_ms");
+  if (!has_finish && plan.at("solve_slots") > 0) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "--deadline needs a finish time, and the solvers of a job could not be timed");
   }
   plan["deadline_at_ms"] = deadline_ms;
-  plan["meets_deadline"] = plan["expected_finish_at_ms"] <= deadline_ms;
+  plan["meets_deadline"] = has_finish && plan["expected_finish_at_ms"] <= deadline_ms;
   return {};
 }
 
@@ -59,12 +77,14 @@ struct PlanCommand {
   MemberSelection member_selection;
   std::vector<std::string> job_paths;
   std::string deadline;
+  std::optional<int> slot_count;
 
   void add_options(Command& command) {
     command.add_required("JOB", job_paths, "Job files")
-        .add_option(
-            "--deadline", deadline,
-            "Exit with 1 unless the jobs should end by then: 07:00, 2030-01-31T07:00 or 8h");
+        .add_option("--deadline", deadline,
+                    "Exit with 1 unless the jobs should end by then: 07:00, 2030-01-31T07:00 or 8h")
+        .add_number("--slots", slot_count, 1, 1'000'000,
+                    "Predict for so many solve slots in all, instead of the live ones");
     member_selection.add_options(command);
     connection.add_options(command);
   }
@@ -78,7 +98,10 @@ struct PlanCommand {
     RETURN_IF_ERROR(jobs);
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    Result<json> plan = plan_jobs(**client, *jobs);
+    json body = json::object();
+    if (slot_count) body["solve_slots"] = *slot_count;
+    if (!deadline.empty()) body["deadline_at_ms"] = *deadline_s * 1000;
+    Result<json> plan = plan_jobs(**client, *jobs, body);
     RETURN_IF_ERROR(plan);
     for (size_t index = 0; index < jobs->size(); ++index) {
       print_warnings((*jobs)[index].source, plan->at("jobs").at(index).at("warnings"));

@@ -203,7 +203,8 @@ std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job)
   const Result<json> cluster = client.call("GET", "/v1/cluster");
   std::vector<std::string> urls;
   for (const json& node : cluster ? cluster->value("nodes", json::array()) : json::array()) {
-    if (node.value("alive", false) && node.value("mode", "") == "active")
+    if (node.value("alive", false) && node.value("mode", "") == "active" &&
+        node.value("solve_slots", 1) > 0)
       urls.push_back(node.value("api_url", ""));
   }
   int64_t input_size_bytes = 1;
@@ -252,8 +253,7 @@ std::string format_request_id(const std::string& batch_id, size_t job_index) {
   return job_index == 0 ? batch_id : fmt::format("{}/{}", batch_id, job_index);
 }
 
-Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
-  json body;
+Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs, json body) {
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
   // The peers then copy the bundle from one node.
   if (jobs.front().packed_bundle) RETURN_IF_ERROR(validate_on_nodes(client, jobs, {0}));

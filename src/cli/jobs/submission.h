@@ -14,7 +14,9 @@ namespace parareal::cli {
 std::string format_request_id(const std::string& batch_id, size_t job_index);
 
 // The cluster's prediction for `jobs`. Fails if one of them is invalid.
-Result<nlohmann::json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs);
+// `body` has the request's further keys.
+Result<nlohmann::json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
+                                 nlohmann::json body);
 
 // Submits nothing if a job is invalid. The request IDs are ID, ID/1, ID/2 and so on, with a random
 // ID if `request_id` is empty; one whose voters are down is then replaced. Prints the

@@ -1,0 +1,59 @@
+#include "forecast/demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "forecast/run_model.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kMaxSlotCountPerRun = 100'000;
+
+int count_usable_slots(const ForecastInput& input, const CostSnapshot& costs,
+                       const RunForecast& forecast) {
+  const pb::Problem& problem = input.job.problem();
+  const RunModel model(input, costs, forecast.serial_s / problem.slice_count());
+  if (!model.has_work()) return 0;
+  const RunRequests requests = model.make_requests();
+  const double count = compute_slot_shares({&requests, 1}, kMaxSlotCountPerRun)[0].get_total();
+  return std::max({static_cast<int>(std::lround(count)), problem.slots_per_solve(), 1});
+}
+
+}  // namespace
+
+Demand estimate_demand(std::span<const ForecastInput> inputs, const CostSnapshot& costs,
+                       int storage_node_count, std::optional<double> timeout_s) {
+  const std::vector<RunForecast> runs =
+      compute_forecast(inputs, std::numeric_limits<int>::max(), costs, storage_node_count);
+  std::set<std::string_view> run_ids;
+  for (const ForecastInput& input : inputs) run_ids.insert(input.run_id);
+  Demand demand;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const pb::Job& job = inputs[index].job;
+    if (job.awaits_predecessor() && run_ids.contains(job.predecessor_run_id())) continue;
+    demand.usable_slot_count += count_usable_slots(inputs[index], costs, runs[index]);
+    demand.max_slots_per_solve =
+        std::max({demand.max_slots_per_solve, job.problem().slots_per_solve(), 1});
+  }
+  if (!std::ranges::all_of(runs, &RunForecast::is_measured)) return demand;
+  demand.min_duration_s = get_makespan_s(runs);
+  if (!timeout_s || *demand.min_duration_s > std::max(*timeout_s, 0.0)) return demand;
+
+  int lower_count = demand.max_slots_per_solve;
+  int upper_count = demand.usable_slot_count;
+  while (lower_count < upper_count) {
+    const int count = std::midpoint(lower_count, upper_count);
+    if (get_makespan_s(compute_forecast(inputs, count, costs, storage_node_count)) <= *timeout_s) {
+      upper_count = count;
+    } else {
+      lower_count = count + 1;
+    }
+  }
+  demand.required_slot_count = upper_count;
+  return demand;
+}
+
+}  // namespace parareal
