@@ -41,6 +41,15 @@ Result<ClusterId> resolve_cluster_id(const DaemonConfig& config, const StoredSta
                       config.data_directory.string(), kRecoveryMarkerFileName);
   }
   const auto stored_ids = list_stored_cluster_ids(config.data_directory, stored_state);
+  if (config.node.role == pb::NODE_ROLE_COMPUTE) {
+    if (stored_ids.empty() && !has_cluster_rows(stored_state.metadata))
+      return config.node.cluster_id;
+    return make_error(ErrorCode::kConflict,
+                      "data_directory={} belongs to a storage node, and role=compute would delete "
+                      "its saved copies; use another name and an empty data directory, and retire "
+                      "the storage node with `parareal cluster drain` and `remove`",
+                      config.data_directory.string());
+  }
   if (stored_ids.empty() && has_cluster_rows(stored_state.metadata)) {
     return make_error(
         ErrorCode::kConflict,

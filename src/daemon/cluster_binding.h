@@ -19,7 +19,8 @@ std::vector<ClusterId> list_stored_cluster_ids(const std::filesystem::path& data
 
 // Returns the configured ID. A configuration of format 4 or earlier has none, and stands for the
 // cluster of the node's files. Fails with kInvalidArgument if those name none either, and with
-// kConflict if the data directory may be another cluster's.
+// kConflict if the data directory may be another cluster's. A compute node needs no ID, and
+// fails with kConflict on a storage node's directory.
 Result<ClusterId> resolve_cluster_id(const DaemonConfig& config, const StoredState& stored_state);
 
 }  // namespace parareal

@@ -351,6 +351,7 @@ class Daemon {
   // The file is fsynced before the roster rows of the same event.
   void store_member_list(MemberList member_list) {
     cluster_ids_ = member_list.cluster_ids;
+    if (config_.node.role == pb::NODE_ROLE_COMPUTE) return;
     metadata_committer_->submit_file_write([this, member_list = std::move(member_list)] {
       for (const Result<void>& outcome :
            {write_member_file(config_.member_file, member_list),

@@ -24,6 +24,11 @@ constexpr int64_t kMinReservedBytes = 64 << 10;
 // The minimum interval between roster updates for free space that has less than doubled.
 constexpr Intervals kFreeSpacePeriod{10};
 
+// A compute node takes nothing but cached blobs from its disk.
+StoredState extract_cache(const StoredState& stored_state) {
+  return {.metadata = {}, .blob_digests = stored_state.blob_digests};
+}
+
 }  // namespace
 
 // In order of dependency.
@@ -84,7 +89,7 @@ struct Node::Components {
                               std::max(runtime.get_config().solve_slot_count, 1),
                           scheduler.get_measured_solve_time_ratio());
     loads.record_task_run_hashes(scheduler.list_task_run_hashes());
-    gossip.handle_tick();
+    gossip.handle_tick(pause);
     handover.handle_tick();
     ledger.handle_tick();
     leaders.handle_tick();
@@ -95,7 +100,7 @@ struct Node::Components {
     slices.handle_tick();
     work_handover.handle_tick();
     records.handle_tick();
-    releaser.handle_tick();
+    if (!runtime.is_compute_node()) releaser.handle_tick();
     departures.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
     if (pause > Duration(0)) last_sweep_time = runtime.get_time();
@@ -181,8 +186,11 @@ struct Node::Components {
   std::map<std::string, int64_t> state_sizes_by_run_id;
 };
 
-Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)
-    : components_(std::make_unique<Components>(std::move(config), stored_state, environment)) {
+Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment) {
+  components_ = config.role == pb::NODE_ROLE_COMPUTE
+                    ? std::make_unique<Components>(std::move(config), extract_cache(stored_state),
+                                                   environment)
+                    : std::make_unique<Components>(std::move(config), stored_state, environment);
   components_->context.runtime.process_event([] {});
 }
 
@@ -243,6 +251,12 @@ void Node::handle_blob_unreadable(const Digest& digest) {
 
 void Node::handle_input_needed(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->runs.request_part(digest); });
+}
+
+void Node::announce_exit() {
+  Runtime& runtime = components_->context.runtime;
+  runtime.process_event([&] { components_->gossip.announce_exit(); });
+  runtime.halt();
 }
 
 void Node::set_models(const std::vector<std::string>& models) {

@@ -39,6 +39,9 @@ class Node {
   // and handle_blob_added follows if it becomes readable or is replaced.
   void handle_blob_unreadable(const Digest& digest);
 
+  // Has the cluster forget this compute node at once. The node ignores all later events.
+  void announce_exit();
+
   // Replaces NodeConfig::models.
   void set_models(const std::vector<std::string>& models);
 

@@ -46,6 +46,10 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
       release_expired_pins(summary.run_id(), INT_MAX);
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
+  context.catalog.add_expiry_listener([this](const std::string& run_id) {
+    submission_pins_.erase(run_id);
+    unpin_run(run_id);
+  });
 }
 
 bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const {
@@ -134,6 +138,7 @@ void BlobTable::pin_until_expiry(const std::string& run_id, const Digest& digest
 
 void BlobTable::set_pin(const std::string& run_id, const Digest& digest, int expiry_saved_count) {
   CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
+  context_.catalog.retain(run_id);
   erase_unconfirmed_pin(run_id, digest);
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second &&
       expiry_saved_count == get_expiry_saved_count(run_id, digest)) {

@@ -18,14 +18,14 @@ class BlobGathering : public std::enable_shared_from_this<BlobGathering> {
         request_(std::move(request)),
         handler_(std::move(handler)) {}
 
-  void start() {
+  void start(const std::vector<const pb::Member*>& candidates) {
     pb::ClientResponse response = retain_blobs();
     if (response.missing_digests().empty() || !request_.searches_cluster())
       return handler_(std::move(response));
     for (const Digest& digest : response.missing_digests()) source_names_[digest];
     pb::Envelope message;
     *message.mutable_blob_search()->mutable_digests() = response.missing_digests();
-    for (const pb::Member* member : context_.membership.get_nodes()) {
+    for (const pb::Member* member : candidates) {
       if (member == &context_.membership.get_self() || !context_.membership.is_alive(*member))
         continue;
       ++pending_call_count_;
@@ -113,7 +113,18 @@ void serve_blob_searches(NodeContext& context, BlobTable& blobs) {
 
 void gather_blobs(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
                   const pb::ClientRequest::RenewUploads& request, ResponseHandler handler) {
-  std::make_shared<BlobGathering>(context, blobs, exchange, request, std::move(handler))->start();
+  std::make_shared<BlobGathering>(context, blobs, exchange, request, std::move(handler))
+      ->start(context.membership.get_roster());
+}
+
+void gather_proxied_blobs(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
+                          const pb::Envelope& call, ResponseHandler handler) {
+  pb::ClientRequest::RenewUploads request;
+  *request.mutable_digests() = call.proxied_request().blob_digests();
+  const pb::Member* caller = context.membership.find(call.sender().name());
+  request.set_searches_cluster(caller != nullptr);
+  std::make_shared<BlobGathering>(context, blobs, exchange, request, std::move(handler))
+      ->start({caller});
 }
 
 }  // namespace parareal

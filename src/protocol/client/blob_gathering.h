@@ -14,5 +14,8 @@ void serve_blob_searches(NodeContext& context, BlobTable& blobs);
 // like an upload. A node that does not answer in time only makes the list longer.
 void gather_blobs(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
                   const pb::ClientRequest::RenewUploads& request, ResponseHandler handler);
+// Likewise, but copies the blobs of a ProxiedRequest from its caller.
+void gather_proxied_blobs(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
+                          const pb::Envelope& call, ResponseHandler handler);
 
 }  // namespace parareal

@@ -4,11 +4,13 @@
 
 #include <memory>
 
+#include "common/limits.h"
 #include "protocol/client/blob_gathering.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/registered_model_vote.h"
+#include "protocol/client/request_proxy.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/failed_nodes.h"
@@ -17,6 +19,9 @@
 
 namespace parareal {
 namespace {
+
+// Leaves room for the envelope and for that of a relay.
+constexpr size_t kMaxProxiedResponseSizeBytes = kMaxMessageSizeBytes - 4096;
 
 std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const Digest& digest) {
   for (const BlobRole role : {BlobRole::kOutput, BlobRole::kStartState, BlobRole::kDiagnostics}) {
@@ -64,6 +69,8 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       lister_(lister) {
   serve_blob_searches(context, blobs);
   serve_registered_model_votes(context);
+  context.messenger.set_handler(pb::Envelope::kProxiedRequest,
+                                std::bind_front(&ClientService::handle_proxied_request, this));
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
@@ -80,6 +87,9 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
         ErrorCode::kUnavailable, "node {} is being removed, or has been; ask another node",
         context_.runtime.get_name())));
   }
+  if (context_.runtime.is_compute_node() && needs_storage_node(request))
+    return proxy_request(context_, /*run_id=*/{}, request, std::move(handler),
+                         list_request_blobs(blobs_, request));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
       return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));
@@ -116,6 +126,37 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     default:
       return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
   }
+}
+
+void ClientService::handle_proxied_request(const pb::Envelope& message) {
+  if (context_.runtime.is_compute_node() || !context_.is_ready)
+    return context_.messenger.reply(Caller(message), {});
+  const auto send_reply = [this, caller = Caller(message)](pb::ClientResponse response) {
+    if (const size_t size_bytes = response.ByteSizeLong();
+        size_bytes > kMaxProxiedResponseSizeBytes) {
+      response = make_error_response(make_error(ErrorCode::kUnavailable,
+                                                "the response has size_bytes={}, but a compute "
+                                                "node passes on at most {}; ask a storage node",
+                                                size_bytes, kMaxProxiedResponseSizeBytes));
+    }
+    pb::Envelope reply;
+    *reply.mutable_client_response() = std::move(response);
+    context_.messenger.reply(caller, std::move(reply));
+  };
+  const auto serve_request = [this, message, send_reply](const pb::ClientResponse& gathering) {
+    const pb::ClientRequest& request = message.proxied_request().request();
+    if (!gathering.missing_digests().empty()) {
+      send_reply(make_error_response(
+          make_error(ErrorCode::kUnavailable, "node {} cannot copy the blob sha256={} from node {}",
+                     context_.runtime.get_name(), format_hex(gathering.missing_digests(0)),
+                     message.sender().name())));
+    } else if (message.run_id().empty()) {
+      handle_request(request, send_reply);
+    } else {
+      route_request(context_, message.run_id(), request, send_reply);
+    }
+  };
+  gather_proxied_blobs(context_, blobs_, exchange_, message, serve_request);
 }
 
 void ClientService::delete_run(const pb::ClientRequest& request, ResponseHandler handler) {
@@ -193,7 +234,7 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
           "invalid_continuation",
           fmt::format("the nodes {} refuse the job with its predecessor's final state: {}",
                       fmt::join(*failed_names, ", "), request.refusal()));
-      return dequeue_run(failure_request, handler);
+      return handle_request(failure_request, handler);
     }
     const pb::DeclinedSlice* published =
         find_declined_slice(context_.membership.get_self(), run_id, 0);
@@ -298,7 +339,14 @@ pb::ClientResponse ClientService::describe_cluster() {
   response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
   response.mutable_cluster()->set_active_run_count(reservations_.count_active_runs());
   response.mutable_cluster()->set_reserved_disk_bytes(count_reserved_disk_bytes(context_));
+  std::vector<const pb::Member*> members = context_.membership.get_nodes();
   for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
+    if (member.mode() == pb::NODE_MODE_REMOVED) members.push_back(&member);
+  }
+  std::ranges::sort(members, {}, &pb::Member::name);
+  for (const pb::Member* entry : members) {
+    const pb::Member& member = *entry;
+    const std::string& name = member.name();
     const pb::LoadSample sample = loads_.get_sample(member);
     pb::MemberStatus& status = *response.mutable_cluster()->add_members();
     status.set_name(name);

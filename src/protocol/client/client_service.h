@@ -23,6 +23,7 @@ class ClientService {
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
 
  private:
+  void handle_proxied_request(const pb::Envelope& message);
   void delete_run(const pb::ClientRequest& request, ResponseHandler handler);
   void dequeue_run(const pb::ClientRequest& request, ResponseHandler handler);
   void attach_model(const pb::ClientRequest& request, const ResponseHandler& handler);

@@ -63,6 +63,11 @@ void check_drain(NodeContext& context, const std::string& name, const ResponseHa
     return handler(
         make_error_response(make_error(ErrorCode::kNotFound, "node {:?} is unknown", name)));
   }
+  if (!context.membership.is_storage_node(name)) {
+    pb::ClientResponse response;
+    response.mutable_departure();
+    return handler(std::move(response));
+  }
   const Departure departure{
       .names = {name}, .is_removal = false, .are_silent = !context.membership.is_alive(name)};
   query_departure(context, departure, [handler](const Result<pb::DepartureStatus>& status) {

@@ -1,5 +1,6 @@
 #include "protocol/client/mode_change.h"
 
+#include "protocol/client/compute_node_modes.h"
 #include "protocol/client/mode_outcome.h"
 #include "protocol/client/mode_request.h"
 #include "protocol/client/node_removal.h"
@@ -12,9 +13,11 @@ void ModeChanger::change_modes(const pb::ClientRequest::SetNodeMode& request,
   const Result<void> validity =
       check_mode_request(context_.membership, request, /*has_read_majority=*/false);
   if (!validity) return handler(make_error_response(validity.error()));
+  const auto storage_request = change_compute_node_modes(context_, request);
+  if (storage_request.node_name().empty()) return handler({});
   if (request.mode() == pb::NODE_MODE_REMOVED)
-    return remove_nodes(context_, request, std::move(handler));
-  changes_.push_back({request, std::move(handler)});
+    return remove_nodes(context_, storage_request, std::move(handler));
+  changes_.push_back({storage_request, std::move(handler)});
   if (changes_.size() == 1) start_first_change();
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "protocol/client/request_proxy.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/record_state.h"
@@ -229,6 +230,8 @@ void route_request(NodeContext& context, const std::string& run_id,
   if (!is_valid_run_id(run_id)) {
     handler(make_error_response(make_error(
         ErrorCode::kNotFound, "run_id={:?} is unknown; expected 16 hexadecimal digits", run_id)));
+  } else if (context.runtime.is_compute_node()) {
+    proxy_request(context, run_id, request, std::move(handler));
   } else if (!summary) {
     find_run(context, run_id, request, std::move(handler));
   } else if (summary->is_deleted()) {

@@ -232,7 +232,7 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
       if (context_.membership.is_alive(*member)) names.push_back(member->name());
     }
   } else {
-    names = neighbours_.get_live_names();
+    names = neighbours_.get_live_storage_names();
   }
   std::make_shared<Listing>(context_, request, describe_unpublished_runs(), is_in_minority,
                             std::move(handler))

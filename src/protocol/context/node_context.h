@@ -23,7 +23,7 @@ struct NodeContext {
         membership(runtime, metadata, stored_state),
         messenger(runtime, membership),
         late_nodes(runtime, messenger),
-        catalog(metadata, stored_state),
+        catalog(runtime, metadata, stored_state),
         health(runtime, membership, catalog),
         settled_roster(membership, metadata, stored_state),
         run_ages(runtime, metadata, stored_state, membership.get_self_reference().disk_id()),

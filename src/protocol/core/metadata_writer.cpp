@@ -7,14 +7,18 @@
 namespace parareal {
 
 MetadataWriter::MetadataWriter(Runtime& runtime)
-    : runtime_(runtime), flush_call_(runtime, [this] { flush(); }) {}
+    : runtime_(runtime), flush_call_(runtime, [this] { flush(); }) {
+  if (runtime.is_compute_node()) last_batch_id_ = durable_batch_id_ = 1;
+}
 
 void MetadataWriter::put(std::string key, const google::protobuf::MessageLite& value) {
+  if (runtime_.is_compute_node()) return;
   writes_.push_back({std::move(key), value.SerializeAsString()});
   flush_call_.request();
 }
 
 void MetadataWriter::erase(std::string key) {
+  if (runtime_.is_compute_node()) return;
   writes_.push_back({std::move(key), std::nullopt});
   flush_call_.request();
 }

@@ -21,6 +21,7 @@ inline bool is_unused_disk(const StoredState& state) {
           state.metadata.contains(kClusterKey));
 }
 
+// A compute node stores nothing: its writes are discarded, and count as durable at once.
 class MetadataWriter {
  public:
   explicit MetadataWriter(Runtime& runtime);

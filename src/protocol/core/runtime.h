@@ -43,6 +43,7 @@ class Runtime {
 
   const NodeConfig& get_config() const { return config_; }
   const std::string& get_name() const { return config_.name; }
+  bool is_compute_node() const { return config_.role == pb::NODE_ROLE_COMPUTE; }
   Environment& get_environment() const { return environment_; }
 
   // Constant during one event.
@@ -82,6 +83,8 @@ class Runtime {
     }
   }
 
+  // Ignores all later events.
+  void halt() { is_stopped_ = true; }
   void stop(const std::string& reason) {
     if (!std::exchange(is_stopped_, true)) environment_.stop_node(reason);
   }

@@ -103,7 +103,9 @@ std::vector<const GangRecruiter::Member*> GangRecruiter::rank_members(int size) 
 
 std::vector<GangMemberAddress> GangRecruiter::choose_ready_members(int size) const {
   std::vector<const Member*> members = rank_members(size);
-  std::erase_if(members, [](const Member* member) { return member->state != Report::STATE_READY; });
+  std::erase_if(members, [&](const Member* member) {
+    return member->state != Report::STATE_READY || !context_.membership.find(member->node_name);
+  });
   std::vector<double> ratios(members.size());
   std::ranges::transform(members, ratios.begin(), &Member::solve_time_ratio);
   const std::vector<double> speeds = estimate_member_speeds(ratios);

@@ -7,6 +7,11 @@
 
 namespace parareal {
 
+// Whether this node or the sender is a compute node. They then exchange only the active runs.
+bool involves_compute_node(const NodeContext& context, const pb::Envelope& message);
+// Merges the runs of `message.rumors()`, and spreads them unless the message is a reply.
+void merge_summaries(NodeContext& context, const pb::Envelope& message);
+
 void serve_catalog_pages(NodeContext& context);
 
 // Wraps the handler of a call whose reply may have a `catalog_cursor`. `handler` gets that reply,

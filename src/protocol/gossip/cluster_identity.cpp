@@ -53,15 +53,20 @@ ClusterIdentity::ClusterIdentity(NodeContext& context, const StoredState& stored
   const ClusterId configured_id = context.runtime.get_config().cluster_id;
   context.messenger.set_cluster_id(value_.id());
   if (!is_stored_) value_.set_id(configured_id);
-  CHECK(has_common_id(list_cluster_ids(value_), {configured_id}),
-        "a node with cluster_id={:016x} starts on a disk with cluster_id={:016x}", configured_id,
-        value_.id());
+  CHECK(
+      context.runtime.is_compute_node() || has_common_id(list_cluster_ids(value_), {configured_id}),
+      "a node with cluster_id={:016x} starts on a disk with cluster_id={:016x}", configured_id,
+      value_.id());
 }
 
 bool ClusterIdentity::check_sender(const pb::Envelope& message) {
   const pb::ClusterIdentity& other = message.cluster_identity();
   if (has_common_id(list_cluster_ids(value_), list_cluster_ids(other))) return true;
   Runtime& runtime = context_.runtime;
+  // A compute node without an ID stores nothing, so it may join any cluster.
+  if ((runtime.is_compute_node() && value_.id() == 0) ||
+      (message.sender_role() == pb::NODE_ROLE_COMPUTE && other.id() == 0))
+    return true;
   if (runtime.restart_if_elapsed(conflict_time_, kConflictLogPeriod)) {
     conflict_description_ = fmt::format(
         "node {} has cluster_id={}, but the node at address={} has cluster_id={}; nodes of "
@@ -76,7 +81,7 @@ bool ClusterIdentity::check_sender(const pb::Envelope& message) {
 void ClusterIdentity::merge_identity(const pb::Envelope& message) {
   const pb::ClusterIdentity& other = message.cluster_identity();
   const std::vector<ClusterId> former_ids = list_cluster_ids(value_);
-  CHECK(has_common_id(former_ids, list_cluster_ids(other)),
+  CHECK(former_ids.empty() || has_common_id(former_ids, list_cluster_ids(other)),
         "cluster_id={:016x} would merge with cluster_id={:016x}", value_.id(), other.id());
   if (is_stored_ && std::ranges::includes(former_ids, list_cluster_ids(other))) return;
   if (!std::exchange(is_stored_, true)) value_ = other;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/gossip/catalog_pages.h"
+#include "protocol/gossip/summary_lookup.h"
 
 namespace parareal {
 namespace {
@@ -14,6 +15,23 @@ constexpr Intervals kSeedCheckPeriod{10};
 constexpr int kFormerMemberPullCount = 8;
 // Few joins then make every node rewrite its list.
 constexpr size_t kMaxListedMemberCount = 16;
+
+// Adds at most kRumorFanout of `candidates` to `names`.
+void add_random_names(Runtime& runtime, std::vector<std::string> candidates,
+                      std::set<std::string>& names) {
+  while (candidates.size() > kRumorFanout) {
+    candidates.erase(candidates.begin() + runtime.pick_index(candidates.size()));
+  }
+  names.insert(candidates.begin(), candidates.end());
+}
+
+std::vector<std::string> list_live_roster_names(const Membership& membership) {
+  std::vector<std::string> names;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (membership.is_alive(*member)) names.push_back(member->name());
+  }
+  return names;
+}
 
 }  // namespace
 
@@ -55,22 +73,41 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   context.metadata.run_when_durable([this] { contact_seeds(); });
 }
 
-void Gossip::handle_tick() {
+void Gossip::handle_tick(Duration pause) {
   if (!context_.metadata.is_durable(1)) return;
   contact_seeds();
   store_member_list();
   link_monitor_.handle_tick();
+  loads_.remove_forgotten_nodes();
+  context_.catalog.remove_expired_runs();
+  look_up_summaries(context_);
+  for (const pb::Member* member : failure_sweep_.handle_tick(pause)) {
+    send_heartbeat(member->process().address(), /*is_answer=*/false);
+  }
   send_rumors();
   if (!context_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
   for (const Neighbour& neighbour : neighbours_.get_entries()) {
-    send_heartbeat(neighbour.member->process().address(), /*is_answer=*/false);
+    send_heartbeat(context_.membership.find(neighbour.name)->process().address(),
+                   /*is_answer=*/false);
   }
   contact_next_dead_member();
 }
 
+void Gossip::announce_exit() {
+  context_.membership.record_exit();
+  pb::Envelope message;
+  *message.mutable_rumors()->add_members() = context_.membership.get_self();
+  // The neighbours may all be exiting too.
+  std::set<std::string> names;
+  add_random_names(context_.runtime, list_live_roster_names(context_.membership), names);
+  for (std::string& name : neighbours_.get_live_names()) names.insert(std::move(name));
+  for (const std::string& name : names) context_.messenger.send(name, message);
+}
+
 bool Gossip::has_completed_join() const {
-  return context_.is_ready && (context_.settled_roster.contains_self() ||
-                               context_.runtime.has_elapsed(ready_at_, kCallTimeout));
+  return context_.is_ready &&
+         (context_.runtime.is_compute_node() || context_.settled_roster.contains_self() ||
+          context_.runtime.has_elapsed(ready_at_, kCallTimeout));
 }
 
 Result<void> Gossip::check_joined() const {
@@ -86,7 +123,9 @@ Result<void> Gossip::check_roster_access() const {
 }
 
 uint64_t Gossip::get_table_hash() const {
-  return context_.membership.get_table().get_hash() ^ context_.catalog.get_table().get_hash() ^
+  return context_.membership.get_table().get_hash() ^
+         context_.membership.get_compute_table().get_hash() ^
+         context_.catalog.get_active_table().get_hash() ^
          context_.settled_roster.get_value().change_count();
 }
 
@@ -111,9 +150,13 @@ void Gossip::contact_seeds() {
                       format_cluster_id(get_cluster_id()));
   }
   for (const std::string& address : runtime.get_config().seed_addresses) pull_tables(address);
-  const std::vector<Neighbour>& entries = neighbours_.get_entries();
-  if (!entries.empty())
-    pull_tables(entries[runtime.pick_index(entries.size())].member->process().address());
+  std::vector<const pb::Member*> members;
+  for (const Neighbour& neighbour : neighbours_.get_entries()) {
+    if (const pb::Member* member = context_.membership.get_table().find(neighbour.name))
+      members.push_back(member);
+  }
+  if (!members.empty())
+    pull_tables(members[runtime.pick_index(members.size())]->process().address());
   // The seeds may all have been removed.
   if (!has_stored_roster_ && runtime.has_elapsed(started_at_, kRetryPeriod)) {
     contact_former_members();
@@ -128,8 +171,12 @@ void Gossip::update_absent_seeds() {
 
 // The disk may be older than the joins of other members.
 void Gossip::try_start_alone() {
-  is_sole_member_ |= has_stored_join_ && neighbours_.get_entries().empty() &&
-                     context_.membership.get_roster().size() == 1;
+  is_sole_member_ |=
+      has_stored_join_ &&
+      std::ranges::none_of(neighbours_.get_entries(),
+                           std::bind_front(&Membership::is_storage_node, &context_.membership),
+                           &Neighbour::name) &&
+      context_.membership.get_roster().size() == 1;
   if (!is_sole_member_ || has_found_cluster_) return;
   Runtime& runtime = context_.runtime;
   update_absent_seeds();
@@ -166,8 +213,9 @@ void Gossip::contact_former_members() {
 
 void Gossip::store_member_list() {
   const Membership& membership = context_.membership;
-  if (!context_.is_ready || std::exchange(stored_view_version_, membership.get_view_version()) ==
-                                membership.get_view_version()) {
+  if (!context_.is_ready ||
+      std::exchange(stored_view_version_, membership.get_roster_view_version()) ==
+          membership.get_roster_view_version()) {
     return;
   }
   MemberList list{{}, list_cluster_ids(identity_.get_value())};
@@ -184,6 +232,8 @@ void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
   pb::Envelope message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_table_hash(get_table_hash());
+  if (!context_.runtime.is_compute_node())
+    heartbeat.set_storage_table_hash(context_.catalog.get_table().get_hash());
   heartbeat.set_is_answer(is_answer);
   const pb::Member* recipient = context_.membership.find_by_address(address);
   heartbeat.set_is_recipient_dead(!is_answer && recipient &&
@@ -193,10 +243,14 @@ void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
   context_.messenger.send_to_address(address, std::move(message));
 }
 
-// A partition may heal on a link between two nodes that are not neighbours. Each node visits one
-// member per interval, so a dead one gets about one such heartbeat per interval in all.
+// A partition may heal on a link between two nodes that are not neighbours. The nodes together
+// visit each storage node about once per interval. A compute node that is cut off does so by
+// itself.
 void Gossip::contact_next_dead_member() {
   const auto& members = context_.membership.get_table().get_entries();
+  const size_t node_count = context_.membership.count_members();
+  if (node_count > members.size() && context_.runtime.pick_index(node_count) >= members.size())
+    return;
   const auto next = members.upper_bound(last_visited_name_);
   const auto& [name, member] = next == members.end() ? *members.begin() : *next;
   last_visited_name_ = name;
@@ -210,21 +264,35 @@ void Gossip::contact_next_dead_member() {
 void Gossip::send_rumors() {
   // A start number that is announced and then lost would mark the disk as old.
   if (!context_.metadata.is_durable(1)) return;
-  std::vector<std::string> names = neighbours_.get_live_names();
-  if (names.empty()) return;
+  if (neighbours_.get_live_names().empty() && failure_sweep_.list_survivors().empty()) return;
   pb::Envelope message;
   pb::Rumors& rumors = *message.mutable_rumors();
   context_.membership.get_table().take_rumors(*rumors.mutable_members());
+  context_.membership.get_compute_table().take_rumors(*rumors.mutable_members());
   context_.catalog.get_table().take_rumors(*rumors.mutable_runs());
   if (rumors.members().empty() && rumors.runs().empty()) return;
-  while (rumors.runs().empty() && names.size() > kRumorFanout) {
-    names.erase(names.begin() + context_.runtime.pick_index(names.size()));
-  }
-  for (const std::string& name : names) {
+  for (const std::string& name : choose_rumor_recipients(rumors)) {
     *message.mutable_recipient_retired_disk_ids() =
         context_.membership.find(name)->retired_disk_ids();
     context_.messenger.send(name, message);
   }
+}
+
+std::set<std::string> Gossip::choose_rumor_recipients(const pb::Rumors& rumors) {
+  Runtime& runtime = context_.runtime;
+  const std::vector<std::string> live_names = neighbours_.get_live_names();
+  std::set<std::string> names;
+  add_random_names(runtime, failure_sweep_.list_survivors(), names);
+  if (!rumors.runs().empty()) {
+    names.insert(live_names.begin(), live_names.end());
+    return names;
+  }
+  add_random_names(runtime, live_names, names);
+  // Clients ask the storage nodes, whose views should therefore not differ for long.
+  const std::vector<std::string> storage_names = neighbours_.get_live_storage_names();
+  if (!runtime.is_compute_node() && storage_names != live_names)
+    add_random_names(runtime, storage_names, names);
+  return names;
 }
 
 void Gossip::pull_tables(const std::string& address) {
@@ -233,12 +301,18 @@ void Gossip::pull_tables(const std::string& address) {
   pb::Envelope message;
   pb::TableRequest& request = *message.mutable_table_request();
   *message.mutable_cluster_identity() = identity_.get_value();
-  if (const pb::Member* recipient = context_.membership.find_by_address(address)) {
-    *message.mutable_recipient_retired_disk_ids() = recipient->retired_disk_ids();
-  }
   *request.mutable_sender() = context_.membership.get_self();
   *request.mutable_member_bucket_hashes() = context_.membership.get_table().get_bucket_hashes();
-  *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
+  *request.mutable_compute_bucket_hashes() =
+      context_.membership.get_compute_table().get_bucket_hashes();
+  const pb::Member* recipient = context_.membership.find_by_address(address);
+  if (recipient) *message.mutable_recipient_retired_disk_ids() = recipient->retired_disk_ids();
+  // The address may have passed to a node of the other role, whose reply then corrects the table.
+  if (context_.runtime.is_compute_node() || !recipient || is_compute_node(*recipient))
+    *request.mutable_active_run_bucket_hashes() =
+        context_.catalog.get_active_table().get_bucket_hashes();
+  if (!context_.runtime.is_compute_node())
+    *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
   request.set_settled_change_count(context_.settled_roster.get_value().change_count());
   request.set_vacated_address(name_arbiter_.get_vacated_address());
   const auto handle_reply = [this, address](const pb::Envelope* reply) {
@@ -256,6 +330,8 @@ void Gossip::pull_tables(const std::string& address) {
     std::erase(unanswered_member_addresses_, address);
     const pb::Rumors& answer = reply->rumors();
     if (!identity_.check_sender(*reply) || reply->cluster_id() == 0) return handler(nullptr);
+    if (answer.is_name_reserved())
+      return context_.runtime.stop(describe_reserved_name(context_.runtime.get_name()));
     if (!answer.name_holder_address().empty()) {
       name_arbiter_.claim_name(answer.name_holder_address());
     }
@@ -291,6 +367,7 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
     context_.messenger.send_to_address(message.sender_address(), std::move(notice));
   }
   loads_.merge_samples(heartbeat);
+  failure_sweep_.record_contact(name);
   if (!neighbours_.contains(name)) {
     if (!heartbeat.is_answer()) send_heartbeat(message.sender_address(), /*is_answer=*/true);
   } else if (!heartbeat.is_recipient_dead()) {
@@ -304,7 +381,10 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   // pulls must not displace those that would bring its refutation.
   Instant& pull_time =
       context_.membership.is_alive(name) ? last_pull_time_ : last_dead_node_pull_time_;
-  if (heartbeat.table_hash() != get_table_hash() &&
+  const bool has_other_catalog =
+      !involves_compute_node(context_, message) &&
+      heartbeat.storage_table_hash() != context_.catalog.get_table().get_hash();
+  if ((has_other_catalog || heartbeat.table_hash() != get_table_hash()) &&
       context_.runtime.restart_if_elapsed(pull_time, {kRetryPeriod.count / 2})) {
     pull_tables(message.sender_address());
   }
@@ -313,7 +393,10 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
 void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
-  const bool is_accepted = identity_.check_sender(message) && identity_.is_stored();
+  // Only storage nodes admit a storage node.
+  const bool can_admit = !context_.runtime.is_compute_node() || is_compute_node(request.sender());
+  const bool is_accepted = identity_.check_sender(message) && identity_.is_stored() &&
+                           (can_admit || message.cluster_id() != 0);
   if (is_accepted) {
     if (refuse_duplicate_name(message) || stop_node_if_retired(message)) return;
     if (message.cluster_id() != 0) identity_.merge_identity(message);
@@ -324,24 +407,43 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   *reply.mutable_cluster_identity() = identity_.get_value();
   if (!is_accepted) return context_.messenger.reply(Caller(message), std::move(reply));
   pb::Rumors& rumors = *reply.mutable_rumors();
-  rumors.set_has_joined(context_.is_ready || has_stored_roster_);
-  // Membership::merge limits the size of the roster.
+  rumors.set_has_joined(can_admit && (context_.is_ready || has_stored_roster_));
+  add_table_differences(message, reply);
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void Gossip::add_table_differences(const pb::Envelope& message, pb::Envelope& reply) {
+  const pb::TableRequest& request = message.table_request();
+  pb::Rumors& rumors = *reply.mutable_rumors();
+  // Membership::merge limits the size of both tables.
+  context_.membership.get_compute_table().collect_differences(
+      request.compute_bucket_hashes(), *rumors.mutable_members(), /*cursor=*/{},
+      /*page_size_bytes=*/SIZE_MAX);
   context_.membership.get_table().collect_differences(request.member_bucket_hashes(),
                                                       *rumors.mutable_members(), /*cursor=*/{},
                                                       /*page_size_bytes=*/SIZE_MAX);
-  reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
-      request.run_bucket_hashes(), *rumors.mutable_runs()));
+  reply.set_catalog_cursor(involves_compute_node(context_, message)
+                               ? context_.catalog.get_active_table().collect_differences(
+                                     request.active_run_bucket_hashes(), *rumors.mutable_runs())
+                               : context_.catalog.get_table().collect_differences(
+                                     request.run_bucket_hashes(), *rumors.mutable_runs()));
   const pb::SettledRoster& settled_roster = context_.settled_roster.get_value();
   if (settled_roster.change_count() > request.settled_change_count()) {
     *rumors.mutable_settled_roster() = settled_roster;
   }
-  context_.messenger.reply(Caller(message), std::move(reply));
 }
 
 // A new disk retires the former one of its name. At another address, both this node and the caller
 // must first have found that the former one is down.
 bool Gossip::refuse_duplicate_name(const pb::Envelope& request) {
   const pb::Member* holder = context_.membership.find(request.sender().name());
+  pb::Envelope reply;
+  *reply.mutable_cluster_identity() = identity_.get_value();
+  if (request.sender_role() == pb::NODE_ROLE_COMPUTE && holder && !is_compute_node(*holder)) {
+    reply.mutable_rumors()->set_is_name_reserved(true);
+    context_.messenger.reply(Caller(request), std::move(reply));
+    return true;
+  }
   if (request.cluster_id() != 0 || !holder || holder->mode() == pb::NODE_MODE_REMOVED ||
       std::ranges::count(holder->known_disk_ids(), request.sender().disk_id()) > 0) {
     return false;
@@ -357,8 +459,6 @@ bool Gossip::refuse_duplicate_name(const pb::Envelope& request) {
     context_.membership.merge(retired_holder, /*is_rumor=*/true);
     return false;
   }
-  pb::Envelope reply;
-  *reply.mutable_cluster_identity() = identity_.get_value();
   reply.mutable_rumors()->set_name_holder_address(address);
   context_.messenger.reply(Caller(request), std::move(reply));
   return true;
@@ -378,7 +478,8 @@ bool Gossip::stop_node_if_retired(const pb::Envelope& message) {
 void Gossip::merge_member(const pb::NodeReference& sender, const pb::Member& member,
                           bool should_spread) {
   if (member.name() == sender.name() && context_.membership.is_replaced(sender)) return;
-  if (member.name() == context_.runtime.get_name()) {
+  if (member.name() == context_.runtime.get_name() &&
+      member.role() == context_.runtime.get_config().role) {
     name_arbiter_.claim_name(member.process().address());
   }
   context_.membership.merge(member, should_spread);
@@ -392,9 +493,7 @@ void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
   }
   // In a large cluster, a pass over the roster for each rumor would be too costly.
   if (stored_member_list_.addresses.size() < kMaxListedMemberCount) store_member_list();
-  for (const pb::RunSummary& summary : rumors.runs()) {
-    context_.catalog.merge(summary, should_spread);
-  }
+  merge_summaries(context_, message);
 }
 
 void Gossip::become_ready() {
@@ -404,7 +503,8 @@ void Gossip::become_ready() {
         context_.runtime.get_name());
   store_member_list();
   context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
-                             context_.membership.get_roster().size());
+                             context_.membership.get_nodes().size());
+  if (context_.runtime.is_compute_node()) return;
   context_.metadata.put(kJoinKey, pb::StoredJoin());
   // Every later settled roster descends from this first one.
   if (context_.settled_roster.get_value().entries().empty()) {

@@ -3,6 +3,7 @@
 //
 // Invariant: a node becomes ready only by merging the tables of an intact member or of all members,
 // or if its intact disk says that it is the only member. An empty disk needs the first.
+// The tables of a compute node never make a storage node ready.
 #pragma once
 
 #include <functional>
@@ -13,6 +14,7 @@
 #include "common/result.h"
 #include "protocol/context/node_context.h"
 #include "protocol/gossip/cluster_identity.h"
+#include "protocol/gossip/failure_sweep.h"
 #include "protocol/gossip/link_monitor.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/gossip/name_arbiter.h"
@@ -32,7 +34,9 @@ class Gossip {
          LoadTable& loads);
 
   void add_payload(HeartbeatPayload payload) { payloads_.push_back(std::move(payload)); }
-  void handle_tick();
+  void handle_tick(Duration pause);
+  // Tells the neighbours that this compute node has exited.
+  void announce_exit();
 
   // Whether the node has joined, and has waited briefly for a settled roster that contains it.
   // Before that, the cluster tolerates no more failures than it did without this node.
@@ -55,6 +59,8 @@ class Gossip {
   void send_heartbeat(const std::string& address, bool is_answer);
   void contact_next_dead_member();
   void send_rumors();
+  std::set<std::string> choose_rumor_recipients(const pb::Rumors& rumors);
+  void add_table_differences(const pb::Envelope& message, pb::Envelope& reply);
   void pull_tables(const std::string& address);
 
   void handle_heartbeat(const pb::Envelope& message);
@@ -71,6 +77,7 @@ class Gossip {
   LoadTable& loads_;
   ClusterIdentity identity_;
   NameArbiter name_arbiter_{context_, identity_};
+  FailureSweep failure_sweep_{context_, neighbours_};
   LinkMonitor link_monitor_{context_, neighbours_};
   std::vector<HeartbeatPayload> payloads_;
   // The node had joined before it was restarted, and knows other members.

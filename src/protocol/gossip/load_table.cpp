@@ -77,11 +77,26 @@ void LoadTable::record_unreachable_names(const std::set<std::string>& names) {
   }
 }
 
+void LoadTable::remove_forgotten_nodes() {
+  const Membership& membership = context_.membership;
+  if (std::exchange(view_version_, membership.get_view_version()) == membership.get_view_version())
+    return;
+  const auto is_forgotten = [&](const Entry& entry) {
+    return !membership.find(entry.sample.node_name());
+  };
+  if (std::erase_if(entries_, is_forgotten) == 0) return;
+  rumors_.clear();
+  entry_indexes_.clear();
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    entry_indexes_[entries_[index].sample.node_name()] = index;
+  }
+}
+
 void LoadTable::add_samples(pb::Heartbeat& heartbeat) {
   Runtime& runtime = context_.runtime;
   *heartbeat.add_loads() = entries_[0].sample;
   // In a full mesh every node hears every sample from its origin.
-  if (context_.membership.get_table().get_entries().size() <= kMaxFullMeshSize) return;
+  if (context_.membership.count_members() <= kMaxFullMeshSize) return;
   const Intervals rumor_lifetime{kRetryPeriod.count + kTickPeriod.count / 2};
   while (!rumors_.empty() && runtime.has_elapsed(rumors_.front().received_at, rumor_lifetime)) {
     rumors_.pop_front();

@@ -25,6 +25,7 @@ class LoadTable {
   void record_own_load(double busy_fraction, double solve_time_ratio);
   void record_task_run_hashes(const std::vector<uint32_t>& hashes);
   void record_unreachable_names(const std::set<std::string>& names);
+  void remove_forgotten_nodes();
   void add_samples(pb::Heartbeat& heartbeat);
   void merge_samples(const pb::Heartbeat& heartbeat);
 
@@ -42,6 +43,7 @@ class LoadTable {
   std::vector<Entry> entries_;  // The first is this node's own.
   std::unordered_map<std::string, size_t> entry_indexes_;
   std::deque<Rumor> rumors_;  // Oldest first.
+  uint64_t view_version_ = 0;
 };
 
 }  // namespace parareal

@@ -1,7 +1,7 @@
 #include "protocol/gossip/neighbours.h"
 
 #include <algorithm>
-#include <set>
+#include <bit>
 
 #include "protocol/placement/placement.h"
 
@@ -25,14 +25,33 @@ constexpr int kHeartbeatDelayFactor = 2;
 // Each tick reduces heartbeat_delay_ by this fraction of it, which halves it in 9 intervals.
 constexpr int kHeartbeatDelayDecayDivisor = 50;
 
+Members order_ring_from(Members members, const pb::Member& first_member) {
+  Members ring = order_ring(std::move(members));
+  std::ranges::rotate(ring, std::ranges::find(ring, &first_member));
+  return ring;
+}
+
 }  // namespace
 
 std::vector<std::string> Neighbours::get_live_names() const {
   std::vector<std::string> names;
   for (const Neighbour& entry : entries_) {
-    if (context_.membership.is_alive(*entry.member)) names.push_back(entry.name);
+    if (context_.membership.is_alive(entry.name)) names.push_back(entry.name);
   }
   return names;
+}
+
+std::vector<std::string> Neighbours::get_live_storage_names() const {
+  std::vector<std::string> names = get_live_names();
+  std::erase_if(names,
+                [&](const auto& name) { return !context_.membership.is_storage_node(name); });
+  return names;
+}
+
+bool Neighbours::is_responsive(const std::string& name) const {
+  const auto entry = std::ranges::lower_bound(entries_, name, {}, &Neighbour::name);
+  return entry != entries_.end() && entry->name == name &&
+         !context_.runtime.has_elapsed(entry->last_contact_time, kSuspicionTimeout);
 }
 
 bool Neighbours::contains(const std::string& name) const {
@@ -69,24 +88,33 @@ void Neighbours::handle_tick(Duration pause) {
   }
 
   heartbeat_delay_ -= heartbeat_delay_ / kHeartbeatDelayDecayDivisor;
-  const bool is_full_mesh = broadcast_names_.empty();
-  for (auto& [name, member, last_contact_time, has_sent_heartbeat] : entries_) {
+  std::erase_if(entries_, [&](const Neighbour& entry) {
+    const pb::Member* member = membership.find(entry.name);
+    return !member || (is_compute_node(*member) && member->mode() == pb::NODE_MODE_REMOVED);
+  });
+  for (auto& [name, last_contact_time, has_sent_heartbeat, is_in_full_mesh] : entries_) {
+    const pb::Member& member = *membership.find(name);
     const Intervals timeout =
-        has_sent_heartbeat || is_full_mesh ? kSuspicionTimeout : kFirstHeartbeatTimeout;
+        has_sent_heartbeat || is_in_full_mesh ? kSuspicionTimeout : kFirstHeartbeatTimeout;
     last_contact_time = std::min(last_contact_time + pause, runtime.get_time());
     if (runtime.get_time() - last_contact_time >= get_late_timeout()) context_.late_nodes.add(name);
-    if (member->process().is_suspected()) {
+    if (member.process().is_suspected()) {
       // A refutation gets a whole timeout before the next suspicion.
       last_contact_time = runtime.get_time();
     } else if (runtime.has_elapsed(last_contact_time, timeout)) {
-      runtime.write_log(LogLevel::kWarning, "suspecting node={}: no heartbeat", name);
-      membership.suspect(name);
+      suspect(member);
       last_contact_time = runtime.get_time();  // The refutation may precede the next tick.
-      pb::Envelope message;
-      *message.mutable_rumors()->add_members() = *member;
-      context_.messenger.send(name, std::move(message));
     }
   }
+}
+
+void Neighbours::suspect(const pb::Member& member) {
+  context_.runtime.write_log(is_compute_node(member) ? LogLevel::kInfo : LogLevel::kWarning,
+                             "suspecting node={}: no heartbeat", member.name());
+  context_.membership.suspect(member.name());
+  pb::Envelope message;
+  *message.mutable_rumors()->add_members() = member;
+  context_.messenger.send(member.name(), std::move(message));
 }
 
 Duration Neighbours::get_late_timeout() const {
@@ -97,35 +125,60 @@ Duration Neighbours::get_late_timeout() const {
 }
 
 void Neighbours::choose_neighbours() {
-  const Members ring = order_ring(context_.membership.get_nodes());
-  const size_t own_index = std::ranges::find(ring, &context_.membership.get_self()) - ring.begin();
-  std::set<std::string> chosen_names;
-  broadcast_names_.clear();
-  for (size_t offset_index = 0; const size_t offset : get_neighbour_offsets(ring.size())) {
-    const bool is_broadcast_offset =
-        offset_index++ % kBroadcastOffsetStride == 0 && ring.size() > kMaxFullMeshSize;
+  const Membership& membership = context_.membership;
+  const Members ring = order_ring_from(membership.get_nodes(), membership.get_self());
+  const bool has_compute_nodes =
+      std::ranges::any_of(ring, [](const pb::Member* member) { return is_compute_node(*member); });
+  // The offsets depend on the size, so each join would otherwise replace most links of all nodes.
+  const size_t nominal_size = has_compute_nodes && ring.size() > kMaxFullMeshSize
+                                  ? std::max(std::bit_floor(ring.size()), kMaxFullMeshSize + 1) + 1
+                                  : ring.size();
+  std::map<std::string, bool> is_in_full_mesh_by_name;
+  broadcast_names_ =
+      choose_on_ring(ring, get_neighbour_offsets(nominal_size), is_in_full_mesh_by_name);
+  if (has_compute_nodes && !context_.runtime.is_compute_node()) {
+    const Members storage_ring = order_ring_from(membership.get_roster(), membership.get_self());
+    choose_on_ring(storage_ring, get_neighbour_offsets(storage_ring.size()),
+                   is_in_full_mesh_by_name);
+  }
+  successor_names_.clear();
+  for (size_t index = 1; ring.size() > kMaxFullMeshSize && index < ring.size(); ++index) {
+    successor_names_.push_back(ring[index]->name());
+  }
+
+  const std::vector<Neighbour> previous_entries = std::exchange(entries_, {});
+  for (const auto& [name, is_in_full_mesh] : is_in_full_mesh_by_name) {
+    const auto previous = std::ranges::find(previous_entries, name, &Neighbour::name);
+    entries_.push_back(previous != previous_entries.end()
+                           ? *previous
+                           : Neighbour{name, context_.runtime.get_time()});
+    entries_.back().is_in_full_mesh = is_in_full_mesh;
+  }
+  chosen_view_version_ = observed_view_version_;
+  chosen_roster_view_version_ = membership.get_roster_view_version();
+  chosen_at_ = context_.runtime.get_time();
+}
+
+std::vector<std::string> Neighbours::choose_on_ring(
+    const Members& ring, const std::vector<size_t>& offsets,
+    std::map<std::string, bool>& is_in_full_mesh_by_name) const {
+  const bool is_full_mesh = ring.size() <= kMaxFullMeshSize;
+  std::vector<std::string> broadcast_names;
+  for (size_t offset_index = 0; const size_t offset : offsets) {
+    const bool is_broadcast_offset = offset_index++ % kBroadcastOffsetStride == 0 && !is_full_mesh;
     for (const size_t direction : {size_t{1}, ring.size() - 1}) {
       // The neighbour itself, and behind a dead one the next live node.
       for (size_t distance = offset; distance < ring.size(); ++distance) {
-        const std::string& name = ring[(own_index + distance * direction) % ring.size()]->name();
-        const bool is_alive = context_.membership.is_alive(name);
-        if (is_alive || distance == offset) chosen_names.insert(name);
+        const pb::Member& member = *ring[distance * direction % ring.size()];
+        const bool is_alive = context_.membership.is_alive(member);
+        if (is_alive || distance == offset) is_in_full_mesh_by_name[member.name()] |= is_full_mesh;
         if (!is_alive) continue;
-        if (is_broadcast_offset && direction == 1) broadcast_names_.push_back(name);
+        if (is_broadcast_offset && direction == 1) broadcast_names.push_back(member.name());
         break;
       }
     }
   }
-  const std::vector<Neighbour> previous_entries = std::exchange(entries_, {});
-  for (const std::string& name : chosen_names) {
-    const auto previous = std::ranges::find(previous_entries, name, &Neighbour::name);
-    entries_.push_back(
-        previous != previous_entries.end()
-            ? *previous
-            : Neighbour{name, context_.membership.find(name), context_.runtime.get_time()});
-  }
-  chosen_view_version_ = observed_view_version_;
-  chosen_at_ = context_.runtime.get_time();
+  return broadcast_names;
 }
 
 }  // namespace parareal

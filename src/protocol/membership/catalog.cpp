@@ -6,6 +6,17 @@
 #include "protocol/membership/messenger.h"
 
 namespace parareal {
+namespace {
+
+constexpr Intervals kRetentionTime{60};
+// An ended run may be deleted, or get other holders.
+constexpr Intervals kEndedRunLookupPeriod{10};
+
+}  // namespace
+
+bool is_active(const pb::RunSummary& summary) {
+  return summary.state() == pb::RUN_STATE_RUNNING && !summary.is_deleted();
+}
 
 bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current) {
   const auto get_order = [](const pb::RunSummary& summary) {
@@ -17,17 +28,20 @@ bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& cur
   return candidate.version() > 0 && candidate.SerializeAsString() > current.SerializeAsString();
 }
 
-Catalog::Catalog(MetadataWriter& metadata, const StoredState& stored_state)
-    : table_(kRunKeyPrefix, metadata) {
+Catalog::Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state)
+    : runtime_(runtime), table_(kRunKeyPrefix, metadata) {
   for (const auto& summary : load_messages<pb::RunSummary>(stored_state, table_.get_key_prefix())) {
     table_.restore(summary.run_id(), summary);
-    if (!has_ended(summary.run_id())) active_run_ids_.insert(summary.run_id());
+    if (has_ended(summary.run_id())) continue;
+    active_run_ids_.insert(summary.run_id());
+    active_table_.restore(summary.run_id(), summary);
   }
 }
 
 bool Catalog::has_ended(const std::string& run_id) const {
   const pb::RunSummary* summary = find(run_id);
-  return summary && (summary->state() != pb::RUN_STATE_RUNNING || summary->is_deleted());
+  return summary ? !is_active(*summary)
+                 : runtime_.is_compute_node() && !retentions_.contains(run_id);
 }
 
 bool Catalog::is_deleted(const std::string& run_id) const {
@@ -39,9 +53,20 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   if (!is_valid_run_id(summary.run_id()) || summary.version() == 0) return;
   const pb::RunSummary* known = find(summary.run_id());
   if (known && !is_newer_summary(summary, *known)) return;
+  if (runtime_.is_compute_node() && !is_active(summary)) {
+    if (!known && !retentions_.contains(summary.run_id())) return;
+    // The summary stays for a while, to correct the nodes that miss its rumor.
+    if (known && is_active(*known))
+      retentions_[summary.run_id()] = {runtime_.get_time(), runtime_.get_time()};
+  }
   const bool has_same_state =
       known && known->state() == summary.state() && known->is_deleted() == summary.is_deleted();
   table_.put(summary.run_id(), summary, is_rumor);
+  if (is_active(summary)) {
+    active_table_.restore(summary.run_id(), summary);
+  } else {
+    active_table_.erase(summary.run_id());
+  }
   for (const Listener& listener : summary_listeners_) listener(summary);
   if (has_same_state) return;
   if (has_ended(summary.run_id())) {
@@ -50,6 +75,54 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
     active_run_ids_.insert(summary.run_id());
   }
   for (const Listener& listener : listeners_) listener(summary);
+}
+
+void Catalog::retain(const std::string& run_id) {
+  if (runtime_.is_compute_node()) retentions_[run_id].used_at = runtime_.get_time();
+}
+
+void Catalog::merge_unverified(const pb::RunSummary& summary) {
+  if (runtime_.is_compute_node() && !find(summary.run_id())) {
+    retain(summary.run_id());
+    retentions_.at(summary.run_id()).is_unverified = true;
+  }
+  merge(summary, /*is_rumor=*/false);
+}
+
+std::vector<std::string> Catalog::take_due_lookups() {
+  std::vector<std::string> run_ids;
+  for (auto& [run_id, retention] : retentions_) {
+    const bool is_due = !find(run_id) || retention.is_unverified
+                            ? runtime_.has_elapsed(retention.looked_up_at, kCallTimeout)
+                            : has_ended(run_id) && retention.used_at - retention.looked_up_at >=
+                                                       runtime_.get_duration(kEndedRunLookupPeriod);
+    if (!is_due) continue;
+    retention.looked_up_at = runtime_.get_time();
+    run_ids.push_back(run_id);
+  }
+  return run_ids;
+}
+
+void Catalog::complete_lookup(const pb::RunSummary& summary) {
+  const auto retention = retentions_.find(summary.run_id());
+  if (retention == retentions_.end()) return;
+  retention->second.is_unverified = false;
+  merge(summary, /*is_rumor=*/active_run_ids_.contains(summary.run_id()));
+}
+
+void Catalog::remove_expired_runs() {
+  std::vector<std::string> run_ids;
+  std::erase_if(retentions_, [&](const auto& entry) {
+    const auto& [run_id, retention] = entry;
+    if (retention.is_unverified || !runtime_.has_elapsed(retention.used_at, kRetentionTime))
+      return false;
+    if (!active_run_ids_.contains(run_id)) run_ids.push_back(run_id);
+    return true;
+  });
+  for (const std::string& run_id : run_ids) {
+    table_.erase(run_id);
+    for (const ExpiryListener& listener : expiry_listeners_) listener(run_id);
+  }
 }
 
 bool is_holder(const pb::RunSummary& summary, const pb::NodeReference& node) {

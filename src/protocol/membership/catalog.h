@@ -1,7 +1,11 @@
 // The summary of every run. A summary enters only once a majority of the run's holders has it.
+//
+// A compute node has only the summaries of the active runs, and of the ended runs that it has used
+// recently. Every other run counts as ended there.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 
@@ -12,18 +16,21 @@ namespace parareal {
 
 inline constexpr const char* kRunKeyPrefix = "run/";
 
+bool is_active(const pb::RunSummary& summary);
 // Whether `candidate` supersedes `current`. A tombstone supersedes every other summary.
 bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current);
 
 class Catalog {
  public:
   using Listener = std::function<void(const pb::RunSummary& summary)>;
+  using ExpiryListener = std::function<void(const std::string& run_id)>;
 
-  Catalog(MetadataWriter& metadata, const StoredState& stored_state);
+  Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
 
   GossipTable<pb::RunSummary>& get_table() { return table_; }
+  const GossipTable<pb::RunSummary>& get_active_table() const { return active_table_; }
   const pb::RunSummary* find(const std::string& run_id) const { return table_.find(run_id); }
-  // Both are false for an unknown run.
+  // On a storage node, both are false for an unknown run.
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
   // The runs that have not ended.
@@ -36,9 +43,34 @@ class Catalog {
     summary_listeners_.push_back(std::move(listener));
   }
   void merge(const pb::RunSummary& summary, bool is_rumor);
+  // Merges a summary from the table of a compute node, which may have missed the run's end.
+  void merge_unverified(const pb::RunSummary& summary);
+
+  // The remaining functions do nothing on a storage node.
+
+  // Keeps the run's summary for a while, and has it looked up unless the run is known to be active.
+  void retain(const std::string& run_id);
+  // Returns the runs about which a storage node must be asked now.
+  std::vector<std::string> take_due_lookups();
+  void complete_lookup(const pb::RunSummary& summary);
+  // `listener` is called when a run that is not active is no longer retained.
+  void add_expiry_listener(ExpiryListener listener) {
+    expiry_listeners_.push_back(std::move(listener));
+  }
+  void remove_expired_runs();
 
  private:
+  struct Retention {
+    Instant used_at;
+    Instant looked_up_at = kDistantPast;
+    bool is_unverified = false;
+  };
+
+  const Runtime& runtime_;
   GossipTable<pb::RunSummary> table_;
+  GossipTable<pb::RunSummary> active_table_;
+  std::map<std::string, Retention> retentions_;  // By run ID.
+  std::vector<ExpiryListener> expiry_listeners_;
   std::set<std::string> active_run_ids_;
   std::vector<Listener> listeners_;
   std::vector<Listener> summary_listeners_;

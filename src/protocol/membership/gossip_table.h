@@ -1,4 +1,4 @@
-// A persistent table that every node replicates whole.
+// A table that every node replicates whole.
 #pragma once
 
 #include <algorithm>
@@ -27,7 +27,10 @@ class GossipTable {
   static constexpr int kBucketCount = 128;
 
   GossipTable(std::string key_prefix, MetadataWriter& metadata)
-      : key_prefix_(std::move(key_prefix)), metadata_(metadata) {}
+      : key_prefix_(std::move(key_prefix)), metadata_(&metadata) {}
+  // A table in memory only. The hashes omit the entries for which `is_expiring` is true, so that
+  // each node can erase those in its own time.
+  explicit GossipTable(bool (*is_expiring)(const Entry&) = nullptr) : is_expiring_(is_expiring) {}
 
   const std::string& get_key_prefix() const { return key_prefix_; }
   const std::map<std::string, Entry>& get_entries() const { return entries_; }
@@ -39,10 +42,13 @@ class GossipTable {
   // Sets an entry that is stored already. Returns whether it changed.
   bool restore(const std::string& key, const Entry& entry) {
     const Entry* previous = find(key);
-    const uint64_t change = (previous ? hash_entry(*previous) : 0) ^ hash_entry(entry);
-    if (change == 0) return false;
-    bucket_hashes_[get_bucket_index(key)] ^= change;
-    hash_ ^= change;
+    const uint64_t hash = hash_entry(entry);
+    if (previous) {
+      const uint64_t previous_hash = hash_entry(*previous);
+      if (hash == previous_hash) return false;
+      toggle_hash(key, *previous, previous_hash);
+    }
+    toggle_hash(key, entry, hash);
     const auto stored = entries_.insert_or_assign(key, entry).first;
     entries_by_key_[key] = &stored->second;
     bucket_keys_[get_bucket_index(key)].insert(stored->first);
@@ -52,9 +58,21 @@ class GossipTable {
   // Sets and stores an entry. Returns whether it changed.
   bool put(const std::string& key, const Entry& entry, bool is_rumor) {
     if (!restore(key, entry)) return false;
-    metadata_.put(key_prefix_ + key, entry);
+    if (metadata_) metadata_->put(key_prefix_ + key, entry);
     if (is_rumor) rumor_keys_.insert(key);
     return true;
+  }
+
+  // `key` must not refer to the table's own memory.
+  void erase(const std::string& key) {
+    const Entry* entry = find(key);
+    if (!entry) return;
+    toggle_hash(key, *entry, hash_entry(*entry));
+    if (metadata_) metadata_->erase(key_prefix_ + key);
+    rumor_keys_.erase(key);
+    bucket_keys_[get_bucket_index(key)].erase(key);
+    entries_by_key_.erase(key);
+    entries_.erase(key);
   }
 
   // Moves one page of the entries that were put as rumors to `output`.
@@ -95,9 +113,15 @@ class GossipTable {
  private:
   static uint64_t hash_entry(const Entry& entry) { return compute_hash(entry.SerializeAsString()); }
   static int get_bucket_index(const std::string& key) { return compute_hash(key) % kBucketCount; }
+  void toggle_hash(const std::string& key, const Entry& entry, uint64_t hash) {
+    if (is_expiring_ && is_expiring_(entry)) return;
+    bucket_hashes_[get_bucket_index(key)] ^= hash;
+    hash_ ^= hash;
+  }
 
   std::string key_prefix_;
-  MetadataWriter& metadata_;
+  MetadataWriter* metadata_ = nullptr;
+  bool (*is_expiring_)(const Entry&) = nullptr;
   std::map<std::string, Entry> entries_;
   // Nearly every message causes a lookup, and a tree of 1,000 strings takes ten cache misses.
   std::unordered_map<std::string, const Entry*> entries_by_key_;

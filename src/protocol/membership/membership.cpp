@@ -16,6 +16,11 @@ constexpr Intervals kMaxOutageDuration{600};
 // The nodes of an outage do not all return at the same time.
 constexpr Intervals kOutageGracePeriod{30};
 
+constexpr size_t kMaxTableSize = size_t{4} * kMaxNodeCount;
+
+// Leaves time to detect the stale entries before the other nodes forget their suspicions.
+constexpr Intervals kMaxComputeTableAge{kComputeNodeExpiry.count / 2};
+
 using DiskIds = google::protobuf::RepeatedField<uint64_t>;
 
 bool contains_id(const DiskIds& ids, uint64_t id) { return std::ranges::count(ids, id) > 0; }
@@ -31,7 +36,7 @@ auto get_process_order(const pb::Member::Process& process) {
 }
 
 uint64_t hash_roster_entry(const pb::Member& member) {
-  if (member.mode() == pb::NODE_MODE_REMOVED || is_compute_node(member)) return 0;
+  if (member.mode() == pb::NODE_MODE_REMOVED) return 0;
   return compute_hash(member.name(),
                       compute_hash(member.process().failure_domain(), member.process().disk_id()));
 }
@@ -68,6 +73,12 @@ bool has_model(const pb::Member& member, const std::string& model_id) {
   if (const std::string_view runtime = extract_bundle_runtime(model_id); !runtime.empty())
     return std::ranges::count(member.process().bundle_runtimes(), runtime) > 0;
   return std::ranges::count(member.process().models(), model_id) > 0;
+}
+
+std::string describe_reserved_name(const std::string& name) {
+  return fmt::format(
+      "name={} belongs to a present or removed storage node; a compute node needs another name",
+      name);
 }
 
 pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
@@ -130,7 +141,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   pb::Member self = find(config.name) ? get_self() : pb::Member();
   self.set_name(config.name);
   self.set_role(config.role);
-  insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
+  if (!is_compute_node(self)) insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
   // A new disk has start_number 0, and is not an old one.
   if (!identities.empty()) {
     record_start(self);
@@ -154,29 +165,33 @@ const pb::Member* Membership::find_by_address(const std::string& address) const 
 std::vector<const pb::Member*> Membership::get_roster() const {
   std::vector<const pb::Member*> roster;
   for (const auto& [name, member] : table_.get_entries()) {
-    if (member.mode() != pb::NODE_MODE_REMOVED && !is_compute_node(member))
-      roster.push_back(&member);
+    if (member.mode() != pb::NODE_MODE_REMOVED) roster.push_back(&member);
   }
   return roster;
 }
 
 std::vector<const pb::Member*> Membership::get_nodes() const {
-  std::vector<const pb::Member*> nodes;
-  for (const auto& [name, member] : table_.get_entries()) {
+  std::vector<const pb::Member*> nodes = get_roster();
+  const size_t roster_size = nodes.size();
+  for (const auto& [name, member] : compute_table_.get_entries()) {
     if (member.mode() != pb::NODE_MODE_REMOVED) nodes.push_back(&member);
   }
+  std::ranges::inplace_merge(nodes, nodes.begin() + roster_size, {}, &pb::Member::name);
   return nodes;
 }
 
 bool Membership::is_storage_node(const std::string& name) const {
-  const pb::Member* member = find(name);
-  return member && !is_compute_node(*member);
+  return table_.find(name) != nullptr;
+}
+
+GossipTable<pb::Member>& Membership::get_compute_table() {
+  discard_stale_compute_nodes();
+  return compute_table_;
 }
 
 uint64_t Membership::count_roster_changes() const {
   uint64_t count = 0;
   for (const auto& [name, member] : table_.get_entries()) {
-    if (is_compute_node(member)) continue;
     count += member.known_disk_ids_size() + (member.mode() == pb::NODE_MODE_REMOVED);
   }
   return count;
@@ -189,6 +204,7 @@ bool Membership::is_alive(const std::string& name) const {
 
 bool Membership::is_alive(const pb::Member& member) const {
   if (member.mode() == pb::NODE_MODE_REMOVED) return false;
+  if (isolated_since_) return member.name() == runtime_.get_name();
   return !member.process().is_suspected() || !suspicions_.at(member.name()).is_dead;
 }
 
@@ -212,10 +228,12 @@ bool Membership::can_exclude_bad_links() const {
   if (std::exchange(version, view_version_) == view_version_) return can_exclude;
   int excess_count = 0;
   std::set<std::string_view> domains;
-  for (const auto& [name, member] : table_.get_entries()) {
-    if (!is_alive(name) || !accepts_data(member)) continue;
-    excess_count += member.process().has_bad_links() ? -1 : 1;
-    if (!member.process().has_bad_links()) domains.insert(member.process().failure_domain());
+  for (const pb::Member* member : get_nodes()) {
+    if (!is_alive(*member) || !accepts_data(*member)) continue;
+    const pb::Member::Process& process = member->process();
+    excess_count += process.has_bad_links() ? -1 : 1;
+    if (!process.has_bad_links() && !is_compute_node(*member))
+      domains.insert(process.failure_domain());
   }
   can_exclude = excess_count > 0 && domains.size() >= 2;
   return can_exclude;
@@ -238,9 +256,9 @@ bool Membership::has_faulty_majority(const std::string& model_id) const {
   auto& [version, is_majority] = faulty_majorities_[model_id];
   if (std::exchange(version, view_version_) == view_version_) return is_majority;
   int excess_count = 0;
-  for (const auto& [name, member] : table_.get_entries()) {
-    if (!is_eligible(name) || !has_model(member, model_id)) continue;
-    excess_count += has_model_fault(member, model_id) ? 1 : -1;
+  for (const pb::Member* member : get_nodes()) {
+    if (!is_eligible(member->name()) || !has_model(*member, model_id)) continue;
+    excess_count += has_model_fault(*member, model_id) ? 1 : -1;
   }
   is_majority = excess_count > 0;
   return is_majority;
@@ -261,12 +279,12 @@ bool Membership::needs_replacement(const pb::NodeReference& node) const {
   const pb::Member* member = find(node.name());
   if (!member) return false;
   if (member->mode() != pb::NODE_MODE_ACTIVE || is_retired(node)) return true;
-  return !is_alive(node.name()) &&
+  return member->process().is_suspected() && !is_alive(*member) &&
          runtime_.has_elapsed(suspicions_.at(node.name()).since, kRepairDelay);
 }
 
 bool Membership::is_expected_to_return(const std::string& name) const {
-  const pb::Member* member = find(name);
+  const pb::Member* member = table_.find(name);
   return member && member->mode() != pb::NODE_MODE_REMOVED && !is_alive(name) &&
          !runtime_.has_elapsed(outage_seen_at_, kOutageGracePeriod);
 }
@@ -321,14 +339,84 @@ uint64_t Membership::get_boot_id(const std::string& name) const {
 }
 
 void Membership::merge(const pb::Member& member, bool is_rumor) {
-  const pb::Member* known = find(member.name());
-  if (!known && (member.name().empty() || table_.get_entries().size() >= 4 * kMaxNodeCount)) return;
+  if (member.name().empty()) return;
+  if (is_compute_node(member)) return merge_compute_node(member, is_rumor);
+  const pb::Member* known = table_.find(member.name());
+  if (!known && table_.get_entries().size() >= kMaxTableSize) return;
+  if (runtime_.is_compute_node() && member.name() == runtime_.get_name())
+    return runtime_.stop(describe_reserved_name(member.name()));
+  if (!known) forget_compute_node(member.name());
   pb::Member merged = known ? merge_members(*known, member) : member;
   if (member.name() == runtime_.get_name()) {
     handle_own_entry(std::move(merged));
   } else {
     store(merged, is_rumor);
   }
+}
+
+void Membership::merge_compute_node(const pb::Member& member, bool is_rumor) {
+  const std::string& name = member.name();
+  if (is_storage_node(name)) return;
+  const pb::Member* known = get_compute_table().find(name);
+  if (!known) {
+    // The messages that arrive just after a long pause may be as old as the pause.
+    if (!is_suspected_or_removed(member) && compute_table_.get_entries().size() < kMaxTableSize &&
+        runtime_.has_elapsed(long_pause_end_time_, kRetryPeriod)) {
+      store(member, is_rumor);
+    }
+    return;
+  }
+  // Each process of a compute node has its own disk ID and mode.
+  const bool is_same_process = known->process().disk_id() == member.process().disk_id();
+  if (!is_same_process &&
+      get_process_order(member.process()) <= get_process_order(known->process()))
+    return;
+  pb::Member merged = is_same_process ? merge_members(*known, member) : member;
+  if (name != runtime_.get_name()) return store(merged, is_rumor);
+  if (!is_same_process) {
+    merged = *known;
+    *merged.mutable_process() = member.process();
+  }
+  handle_own_entry(std::move(merged));
+}
+
+void Membership::forget_compute_node(const std::string& name) {
+  const pb::Member* member = compute_table_.find(name);
+  if (!member) return;
+  unindex_address(*member);
+  suspicions_.erase(name);
+  compute_table_.erase(name);
+  advance_view_version(/*is_roster_affected=*/false);
+}
+
+void Membership::forget_other_compute_nodes() {
+  const auto& entries = compute_table_.get_entries();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const std::string name = (entry++)->first;
+    if (name != runtime_.get_name()) forget_compute_node(name);
+  }
+}
+
+// After a long pause, the others may have forgotten a node whose suspicion this one has missed.
+void Membership::discard_stale_compute_nodes() {
+  const Instant previous_time = std::exchange(last_active_time_, runtime_.get_time());
+  if (!runtime_.has_elapsed(previous_time, kMaxComputeTableAge)) return;
+  long_pause_end_time_ = runtime_.get_time();
+  forget_other_compute_nodes();
+}
+
+void Membership::set_isolated(bool is_isolated) {
+  if (is_isolated == isolated_since_.has_value()) return;
+  runtime_.write_log(LogLevel::kWarning, "is_isolated={}", is_isolated);
+  isolated_since_ = is_isolated ? std::optional(runtime_.get_time()) : std::nullopt;
+  advance_view_version(/*is_roster_affected=*/true);
+}
+
+void Membership::record_exit() {
+  CHECK(runtime_.is_compute_node(), "storage node {} would remove itself", runtime_.get_name());
+  pb::Member self = get_self();
+  self.set_mode(pb::NODE_MODE_REMOVED);
+  store(self, /*is_rumor=*/true);
 }
 
 void Membership::suspect(const std::string& name) {
@@ -362,28 +450,40 @@ void Membership::renew_boot_id() {
 }
 
 void Membership::handle_tick(Duration pause) {
+  discard_stale_compute_nodes();
+  if (isolated_since_ && runtime_.has_elapsed(*isolated_since_, kMaxComputeTableAge))
+    forget_other_compute_nodes();
   detect_outage(pause);
+  std::vector<std::string> expired_names;
   for (auto& [name, suspicion] : suspicions_) {
+    if (suspicion.is_dead && !is_storage_node(name)) {
+      if (runtime_.has_elapsed(suspicion.since, kComputeNodeExpiry)) expired_names.push_back(name);
+      continue;
+    }
     if (suspicion.is_dead) {
       // needs_replacement changes with time alone.
       const auto age = runtime_.get_time() - suspicion.since - runtime_.get_duration(kRepairDelay);
-      if (age >= Duration(0) && age <= pause + runtime_.get_duration(kRetryPeriod)) ++view_version_;
+      if (age >= Duration(0) && age <= pause + runtime_.get_duration(kRetryPeriod))
+        advance_view_version(/*is_roster_affected=*/true);
       continue;
     }
     suspicion.since += pause;
     if (!runtime_.has_elapsed(suspicion.since, kRefutationTimeout)) continue;
     suspicion.is_dead = true;
-    ++view_version_;
+    advance_view_version(is_storage_node(name));
   }
+  for (const std::string& name : expired_names) forget_compute_node(name);
 }
 
 void Membership::detect_outage(Duration pause) {
   const size_t down_count = std::ranges::count_if(suspicions_, [&](const auto& entry) {
-    return find(entry.first)->mode() != pb::NODE_MODE_REMOVED &&
+    const pb::Member* member = table_.find(entry.first);
+    return member && member->mode() != pb::NODE_MODE_REMOVED &&
            !runtime_.has_elapsed(entry.second.since, kMaxOutageDuration);
   });
   // A node that was paused cannot tell how many others were.
   if (pause >= runtime_.get_duration(kFailureTimeout) ||
+      (isolated_since_ && !runtime_.has_elapsed(*isolated_since_, kMaxOutageDuration)) ||
       (down_count > 0 && 2 * down_count > get_roster().size())) {
     outage_seen_at_ = runtime_.get_time();
   }
@@ -398,6 +498,8 @@ void Membership::publish_self(pb::Member self, bool is_disk_full) {
 }
 
 void Membership::handle_own_entry(pb::Member self) {
+  if (self.mode() == pb::NODE_MODE_REMOVED && is_compute_node(self))
+    return runtime_.stop(fmt::format("node {} was removed from the cluster", self.name()));
   if (self.mode() == pb::NODE_MODE_REMOVED) {
     runtime_.stop(fmt::format(
         "node {} was removed from the cluster; join with a new name and an empty data directory",
@@ -422,6 +524,21 @@ void Membership::handle_own_entry(pb::Member self) {
   }
 }
 
+void Membership::advance_view_version(bool is_roster_affected) {
+  ++view_version_;
+  roster_view_version_ += is_roster_affected;
+}
+
+void Membership::unindex_address(const pb::Member& member) {
+  const std::string& address = member.process().address();
+  const auto name = names_by_address_.find(address);
+  if (name == names_by_address_.end() || name->second != member.name()) return;
+  names_by_address_.erase(name);
+  for (const auto& [other_name, other] : table_.get_entries()) {
+    if (other.process().address() == address && other_name != member.name()) index_address(other);
+  }
+}
+
 void Membership::index_address(const pb::Member& member) {
   // A dead or removed member's entry may still list the address of the node that replaced it.
   std::string& name = names_by_address_[member.process().address()];
@@ -436,13 +553,16 @@ void Membership::store(const pb::Member& member, bool is_rumor) {
   CHECK(member.name() != runtime_.get_name() ||
             member.process().disk_id() == self_reference_.disk_id(),
         "node {} would store disk_id={} as its own", member.name(), member.process().disk_id());
-  const uint64_t hash_change = (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
-  if (!table_.put(member.name(), member, is_rumor)) return;
-  ++view_version_;
+  const bool is_compute = is_compute_node(member);
+  const uint64_t hash_change =
+      is_compute ? 0 : (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
+  if (known && known->process().address() != member.process().address()) unindex_address(*known);
+  if (!(is_compute ? compute_table_ : table_).put(member.name(), member, is_rumor)) return;
+  advance_view_version(!is_compute);
   index_address(member);
   roster_hash_ ^= hash_change;
   if (hash_change != 0 && roster_listener_) roster_listener_();
-  if (member.process().is_suspected()) {
+  if (is_compute ? is_suspected_or_removed(member) : member.process().is_suspected()) {
     suspicions_.try_emplace(member.name(), Suspicion{runtime_.get_time()});
   } else {
     suspicions_.erase(member.name());

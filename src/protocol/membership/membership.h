@@ -1,6 +1,7 @@
-// The roster, and this node's view of who is alive.
+// The roster, the compute nodes, and this node's view of who is alive.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -25,14 +26,28 @@ inline bool is_compute_node(const pb::Member& member) {
   return member.role() == pb::NODE_ROLE_COMPUTE;
 }
 
+inline bool is_suspected_or_removed(const pb::Member& member) {
+  return member.process().is_suspected() || member.mode() == pb::NODE_MODE_REMOVED;
+}
+
+// Why a compute node with a storage node's name stops.
+std::string describe_reserved_name(const std::string& name);
+
 class Membership {
  public:
   Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
 
+  // The storage nodes, removed ones included.
   GossipTable<pb::Member>& get_table() { return table_; }
+  // It is not stored. An entry expires once its node has been suspected or removed for
+  // kComputeNodeExpiry. A node that lacks such an entry does not adopt it.
+  GossipTable<pb::Member>& get_compute_table();
   // Compute nodes are forgotten: a name that was known may give nullptr later, and a pointer to the
   // entry of another node is valid only while get_view_version() is unchanged.
-  const pb::Member* find(const std::string& name) const { return table_.find(name); }
+  const pb::Member* find(const std::string& name) const {
+    const pb::Member* member = table_.find(name);
+    return member ? member : compute_table_.find(name);
+  }
   // The member that last announced `address`, or nullptr.
   const pb::Member* find_by_address(const std::string& address) const;
   const pb::Member& get_self() const { return *find(runtime_.get_name()); }
@@ -44,8 +59,10 @@ class Membership {
   std::vector<const pb::Member*> get_nodes() const;
   // False for an unknown name.
   bool is_storage_node(const std::string& name) const;
-  // Removed ones included.
-  size_t count_members() const { return table_.get_entries().size(); }
+  // Of both roles, removed ones included.
+  size_t count_members() const {
+    return table_.get_entries().size() + compute_table_.get_entries().size();
+  }
   // Of the roster's names, disks and failure domains, which determine a run's voters.
   uint64_t get_roster_hash() const { return roster_hash_; }
   // The number of joins, replaced disks and removals so far.
@@ -55,6 +72,8 @@ class Membership {
 
   // Changes whenever any of the answers below may have changed.
   uint64_t get_view_version() const { return view_version_; }
+  // Likewise, for the answers about storage nodes.
+  uint64_t get_roster_view_version() const { return roster_view_version_; }
   bool is_alive(const std::string& name) const;
   // `member` is an entry of this node's table.
   bool is_alive(const pb::Member& member) const;
@@ -90,6 +109,12 @@ class Membership {
 
   void merge(const pb::Member& member, bool is_rumor);
   void suspect(const std::string& name);
+  // A node that hears from no other counts all as dead. It publishes no suspicion for that, since
+  // its own link is the likely cause.
+  void set_isolated(bool is_isolated);
+  bool is_isolated() const { return isolated_since_.has_value(); }
+  // Marks this compute node as removed, without stopping it.
+  void record_exit();
   void set_mode(const std::string& name, pb::NodeMode mode);
   void set_disk_full(bool is_disk_full);
   void update_own_process(const std::function<void(pb::Member::Process&)>& update);
@@ -97,7 +122,8 @@ class Membership {
   void renew_boot_id();
   // Ends has_old_disk for this node, which has caught up with all its records.
   void clear_old_disk_mark();
-  // Turns old suspicions into deaths. `pause` is time for which this node did not run.
+  // Turns old suspicions into deaths, and forgets compute nodes. `pause` is time for which this
+  // node did not run.
   void handle_tick(Duration pause);
 
  private:
@@ -112,16 +138,27 @@ class Membership {
   void record_start(pb::Member& self);
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
+  void merge_compute_node(const pb::Member& member, bool is_rumor);
+  void forget_compute_node(const std::string& name);
+  void forget_other_compute_nodes();
+  void discard_stale_compute_nodes();
+  void advance_view_version(bool is_roster_affected);
+  void unindex_address(const pb::Member& member);
   void index_address(const pb::Member& member);
   void store(const pb::Member& member, bool is_rumor);
 
   Runtime& runtime_;
   GossipTable<pb::Member> table_;
+  GossipTable<pb::Member> compute_table_{is_suspected_or_removed};
   pb::NodeReference self_reference_;
   pb::Member::Process own_process_;
   std::unordered_map<std::string, Suspicion> suspicions_;
   std::unordered_map<std::string, std::string> names_by_address_;
   uint64_t view_version_ = 1;
+  uint64_t roster_view_version_ = 1;
+  std::optional<Instant> isolated_since_;
+  Instant last_active_time_ = runtime_.get_time();
+  Instant long_pause_end_time_ = kDistantPast;
   // Caches has_faulty_majority by model ID, with the view version.
   mutable std::unordered_map<std::string, std::pair<uint64_t, bool>> faulty_majorities_;
   // Caches can_exclude_bad_links, with the view version.

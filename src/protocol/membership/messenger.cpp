@@ -10,6 +10,13 @@ namespace {
 // The shortest time between two probes of a route that overdue blobs cause.
 constexpr Intervals kBlobRouteCheckPeriod{10};
 
+// Whether the call can add its callee to a quorum.
+bool is_quorum_call(const pb::Envelope& message) {
+  return message.has_vote_request() || message.has_record_sync() || message.has_handover_query() ||
+         message.has_mode_exchange() || message.has_departure_query() ||
+         message.has_run_list_query() || message.has_run_reservation_request();
+}
+
 }  // namespace
 
 bool is_valid_run_id(std::string_view run_id) {
@@ -121,7 +128,8 @@ std::set<std::string> Messenger::list_relayed_peers() const {
 }
 
 bool Messenger::has_receipt_since(const std::string& name, Instant time) const {
-  return message_routes_.has_receipt_since(membership_.find(name)->process().address(), time);
+  const pb::Member* member = membership_.find(name);
+  return member && message_routes_.has_receipt_since(member->process().address(), time);
 }
 
 void Messenger::handle_message(std::string_view bytes) {
@@ -139,7 +147,8 @@ void Messenger::handle_message(std::string_view bytes) {
   } else if (!message.has_heartbeat() && !message.has_cluster_identity()) {
     return;
   }
-  dispatch(message);
+  // A compute node may have the former address of a storage node.
+  if (!runtime_.is_compute_node() || !is_quorum_call(message)) dispatch(message);
 }
 
 void Messenger::handle_tick() {
@@ -160,6 +169,7 @@ void Messenger::set_sender(pb::Envelope& message) const {
   message.set_protocol_version(kProtocolVersion);
   message.set_cluster_id(cluster_id_);
   *message.mutable_sender() = membership_.get_self_reference();
+  message.set_sender_role(runtime_.get_config().role);
   message.set_sender_address(runtime_.get_config().address);
 }
 

@@ -48,7 +48,8 @@ void RosterHandover::handle_tick() {
 }
 
 bool RosterHandover::is_needed() const {
-  return context_.is_ready && !(context_.settled_roster.is_current() && context_.is_caught_up);
+  return !context_.runtime.is_compute_node() && context_.is_ready &&
+         !(context_.settled_roster.is_current() && context_.is_caught_up);
 }
 
 bool RosterHandover::is_settlement_peer(const std::string& name) const {

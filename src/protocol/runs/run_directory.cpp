@@ -306,6 +306,7 @@ void Run::query(const std::string& name) {
 }
 
 void Run::adopt_information(const pb::RunInformation& information) {
+  if (information.has_summary()) context_.catalog.merge_unverified(information.summary());
   if (!information.holders().empty()) holders_ = information.holders();
   if (!is_valid_definition(information.definition())) return;
   const uint64_t hash = compute_definition_hash(information.definition());
@@ -347,6 +348,7 @@ RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange&
 }
 
 std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
+  context_.catalog.retain(run_id);
   std::shared_ptr<Run>& run = runs_[run_id];
   if (!run) run = std::make_shared<Run>(context_, blobs_, exchange_, run_id);
   run->used_at_ = context_.runtime.get_time();
@@ -389,6 +391,7 @@ void RunDirectory::maintain() {
                                                               : kRunCacheTime)) {
       return true;
     }
+    context_.catalog.retain(run.run_id_);
     if (run.definition_) {
       for (const JobBlob& job_blob : run.job_blobs_) blobs_.touch(job_blob.blob.digest());
       run.report_unavailable_part(part_fetch_call_);
@@ -414,6 +417,7 @@ void RunDirectory::handle_query(const pb::Envelope& message) {
   }
   if (const pb::RunSummary* summary = context_.catalog.find(message.run_id())) {
     *information.mutable_holders() = summary->holders();
+    if (message.sender_role() == pb::NODE_ROLE_COMPUTE) *information.mutable_summary() = *summary;
   }
   context_.messenger.reply(Caller(message), std::move(reply));
 }

@@ -264,7 +264,8 @@ TaskCopies TaskDelegator::list_copies(TaskId task_id, const ScheduledTask& task)
 }
 
 std::optional<double> TaskDelegator::find_solve_time_ratio(const std::string& name) const {
-  const double ratio = loads_.get_sample(*context_.membership.find(name)).solve_time_ratio();
+  const pb::Member* member = context_.membership.find(name);
+  const double ratio = member ? loads_.get_sample(*member).solve_time_ratio() : 0;
   return ratio >= 1 ? std::optional(ratio) : std::nullopt;
 }
 

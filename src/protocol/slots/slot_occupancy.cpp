@@ -49,6 +49,7 @@ const SlotOccupancy::RosterCache& SlotOccupancy::get_roster_cache() const {
   RosterCache& cache = roster_cache_;
   if (cache.view_version == membership_.get_view_version()) return cache;
   cache = {membership_.get_view_version(), {}};
+  std::erase_if(held_counts_, [](const auto& entry) { return entry.second == 0; });
   for (const pb::Member* member : membership_.get_nodes()) {
     const uint32_t hash = compute_short_hash(member->name());
     const int slot_count = member->process().solve_slot_count();

@@ -1,0 +1,88 @@
+#include "protocol/gossip/failure_sweep.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace parareal {
+namespace {
+
+// Each probe costs a handshake, so the window grows only while none of its nodes answers. The third
+// one has 1,024 nodes.
+constexpr size_t kInitialWindowSize = 4;
+constexpr size_t kWindowGrowthFactor = 16;
+// By then the survivors have chosen each other as neighbours.
+constexpr Intervals kSurvivorLifetime{15};
+
+}  // namespace
+
+void FailureSweep::record_contact(const std::string& name) {
+  const Runtime& runtime = context_.runtime;
+  // The probes may have failed because of this node's own link.
+  if (runtime.has_elapsed(last_contact_time_, kRefutationTimeout)) probe_times_.clear();
+  last_contact_time_ = runtime.get_time();
+  context_.membership.set_isolated(false);
+  if (!runtime.has_elapsed(probed_at_, kSurvivorLifetime) || !neighbours_.contains(name))
+    contact_times_[name] = runtime.get_time();
+}
+
+std::vector<std::string> FailureSweep::list_survivors() const {
+  std::vector<std::string> names;
+  if (context_.runtime.has_elapsed(probed_at_, kSurvivorLifetime)) return names;
+  for (const std::string& name : std::views::keys(contact_times_)) {
+    if (context_.membership.is_alive(name)) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
+  const Runtime& runtime = context_.runtime;
+  std::erase_if(contact_times_, [&](const auto& entry) {
+    return runtime.has_elapsed(entry.second, kSurvivorLifetime);
+  });
+  // A node that misses its ticks is overloaded, and more handshakes would sustain that.
+  if (pause > Duration(0) || last_contact_time_ == kDistantPast ||
+      context_.membership.is_isolated() || list_silent_successors(1).empty()) {
+    window_size_ = 0;
+    probe_times_.clear();
+    return {};
+  }
+  const bool should_probe = runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
+  if (should_probe && list_silent_successors(window_size_ + 1).size() > window_size_)
+    window_size_ = std::max(kInitialWindowSize, window_size_ * kWindowGrowthFactor);
+
+  std::vector<const pb::Member*> members = list_silent_successors(window_size_);
+  const bool has_contact = !runtime.has_elapsed(last_contact_time_, kRefutationTimeout);
+  const auto previous_times = std::exchange(probe_times_, {});
+  bool is_isolated = !has_contact && !members.empty();
+  for (const pb::Member* member : members) {
+    const auto previous = previous_times.find(member->name());
+    const Instant time = previous == previous_times.end() ? runtime.get_time() : previous->second;
+    is_isolated &= runtime.has_elapsed(time, kFailureTimeout);
+    if (has_contact && runtime.has_elapsed(time, kSuspicionTimeout)) {
+      neighbours_.suspect(*member);
+    } else {
+      probe_times_[member->name()] = time;
+    }
+  }
+  context_.membership.set_isolated(is_isolated);
+  if (!should_probe) members.clear();
+  return members;
+}
+
+std::vector<const pb::Member*> FailureSweep::list_silent_successors(size_t max_count) const {
+  std::vector<const pb::Member*> members;
+  for (const std::string& name : neighbours_.get_successor_names()) {
+    const pb::Member* member = context_.membership.find(name);
+    if (!member || is_suspected_or_removed(*member)) continue;
+    const auto contact = contact_times_.find(name);
+    if (members.size() == max_count || neighbours_.is_responsive(name) ||
+        (contact != contact_times_.end() &&
+         !context_.runtime.has_elapsed(contact->second, kSuspicionTimeout))) {
+      break;
+    }
+    members.push_back(member);
+  }
+  return members;
+}
+
+}  // namespace parareal

@@ -1,0 +1,39 @@
+// Detects the nodes that have failed together with all their neighbours. Each node is responsible
+// for its successors on the ring, up to the first one from which it receives heartbeats.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/gossip/neighbours.h"
+
+namespace parareal {
+
+class FailureSweep {
+ public:
+  FailureSweep(NodeContext& context, Neighbours& neighbours)
+      : context_(context), neighbours_(neighbours) {}
+
+  // Call it for the heartbeats of all nodes.
+  void record_contact(const std::string& name);
+  // The live nodes that have sent a heartbeat since the latest sweep began, if that was recently.
+  // They may be the only ones that a rumor can reach.
+  std::vector<std::string> list_survivors() const;
+  // Returns the nodes that must get a heartbeat now. `pause` is as in Neighbours::handle_tick.
+  std::vector<const pb::Member*> handle_tick(Duration pause);
+
+ private:
+  // At most `max_count` unsuspected successors, before the first one that sends heartbeats.
+  std::vector<const pb::Member*> list_silent_successors(size_t max_count) const;
+
+  NodeContext& context_;
+  Neighbours& neighbours_;
+  size_t window_size_ = 0;                        // 0 between sweeps.
+  std::map<std::string, Instant> probe_times_;    // Of the first probe of each silent successor.
+  std::map<std::string, Instant> contact_times_;  // Recorded during a sweep, and shortly after.
+  Instant last_contact_time_ = kDistantPast;
+  Instant probed_at_ = kDistantPast;
+};
+
+}  // namespace parareal
