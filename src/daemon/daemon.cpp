@@ -44,6 +44,8 @@ constexpr std::chrono::seconds kLockTimeout{3};
 // Lets the last messages and responses of a retired node leave.
 constexpr std::chrono::milliseconds kRetirementDelay{500};
 constexpr std::chrono::milliseconds kHandoverPollPeriod{50};
+// Lets the exit notice of a compute node leave.
+constexpr std::chrono::milliseconds kExitNoticeDelay{200};
 // Blobs leave this much of the file system to metadata and logs.
 constexpr int64_t kMinFreeBytes = int64_t{64} << 20;
 // The reserve is this node's share of kMinFreeBytes, and at least this.
@@ -382,8 +384,12 @@ class Daemon {
   }
 
   void poll_handover(std::chrono::steady_clock::time_point deadline) {
-    if (host_->has_handed_over() || std::chrono::steady_clock::now() >= deadline)
-      return event_loop_.stop();
+    if (host_->has_handed_over() || std::chrono::steady_clock::now() >= deadline) {
+      host_->announce_exit();
+      handover_timer_.expires_after(kExitNoticeDelay);
+      handover_timer_.async_wait([this](boost::system::error_code) { event_loop_.stop(); });
+      return;
+    }
     handover_timer_.expires_after(kHandoverPollPeriod);
     handover_timer_.async_wait(
         [this, deadline](boost::system::error_code) { poll_handover(deadline); });

@@ -62,6 +62,7 @@ class NodeHost final : private Environment {
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
 
   void begin_handover() { node_->begin_handover(); }
+  void announce_exit() { node_->announce_exit(); }
   bool has_handed_over() const { return is_stopped_ || node_->has_handed_over(); }
   bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }

@@ -322,6 +322,7 @@ NodeStatistics Node::get_statistics() const {
     ++statistics.member_count;
     statistics.live_member_count += membership.is_alive(member->name());
   }
+  statistics.known_run_count = std::ssize(components_->context.catalog.get_table().get_entries());
   statistics.active_slice_count = components_->slices.get_slice_count();
   statistics.held_record_count = components_->records.get_record_count();
   statistics.active_record_count = components_->records.get_active_record_count();

@@ -1,7 +1,10 @@
 #include "simulator/convergence.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "protocol/placement/settled_roster.h"
 #include "protocol/record/record_state.h"
 #include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
@@ -12,6 +15,8 @@ namespace {
 // In heartbeat intervals.
 constexpr int kOutcomeTimeout = 900;
 constexpr int kRepairTimeout = 300;
+// A handover, the detection of a death, and kComputeNodeExpiry.
+constexpr int kExpiryTimeout = 100;
 constexpr int kMaxRequestAge = 30;
 
 Duration get_repair_timeout(const SimulatedCluster& cluster) {
@@ -22,7 +27,8 @@ int count_durable_domains(SimulatedCluster& cluster, const Digest& digest,
                           const std::set<std::string>& excluded_names) {
   std::set<std::string_view> failure_domains;
   for (SimulatedNode& node : cluster.get_nodes()) {
-    if (!excluded_names.contains(node.get_name()) && node.get_disk().has_durable_blob(digest)) {
+    if (!node.is_compute_node() && !excluded_names.contains(node.get_name()) &&
+        node.get_disk().has_durable_blob(digest)) {
       failure_domains.insert(node.get_config().failure_domain);
     }
   }
@@ -185,16 +191,58 @@ std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_d
     if (!node.is_running()) continue;
     if (node.get_processor().get_task_count() > 0) return node.get_name() + " still computes";
     if (node.get_statistics().active_slice_count > 0) return node.get_name() + " keeps a slice";
+    if (node.is_compute_node() && node.get_statistics().known_run_count > 0)
+      return node.get_name() + " knows of an ended run";
     if (node.get_oldest_request_time().value_or(Instant::max()) < oldest_allowed_time) {
       return node.get_name() + " never answers a request";
     }
     for (const auto& [digest, blob] : node.get_disk().get_image().blobs) {
-      if (!saved_digests.contains(digest) && !cluster.get_checker().is_input_blob(digest)) {
+      if ((node.is_compute_node() || !saved_digests.contains(digest)) &&
+          !cluster.get_checker().is_input_blob(digest)) {
         return fmt::format("{} keeps blob {}", node.get_name(), ShortDigest{digest});
       }
     }
   }
   return "";
+}
+
+std::string find_stale_compute_node(SimulatedCluster& cluster) {
+  std::set<std::string> expected_names;
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (node.is_compute_node() && node.is_ready()) expected_names.insert(node.get_name());
+  }
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_ready()) continue;
+    const pb::ClientResponse response = cluster.execute_request(node, make_cluster_request());
+    std::set<std::string> names;
+    for (const pb::MemberStatus& member : response.cluster().members()) {
+      if (member.role() == pb::NODE_ROLE_COMPUTE) names.insert(member.name());
+    }
+    if (names != expected_names) {
+      return fmt::format("{} lists the compute nodes {}; expected {}", node.get_name(), names,
+                         expected_names);
+    }
+  }
+  return "";
+}
+
+// The nodes that a disk lists as members, voters, holders or copies.
+std::set<std::string> list_stored_names(const StoredState& state) {
+  std::set<std::string> names;
+  for (const auto& member : load_messages<pb::Member>(state, kMemberKeyPrefix))
+    names.insert(member.name());
+  for (const auto& roster : load_messages<pb::SettledRoster>(state, kSettledRosterKey)) {
+    for (const auto& entry : roster.entries()) names.insert(entry.node().name());
+  }
+  for (const auto& summary : load_messages<pb::RunSummary>(state, kRunKeyPrefix)) {
+    for (const pb::NodeReference& holder : summary.holders()) names.insert(holder.name());
+  }
+  for (const auto& slice : load_messages<pb::SavedSlice>(state, kSavedSliceKeyPrefix)) {
+    for (const BlobRole role : list_blob_roles(slice)) {
+      for (const pb::NodeReference& copy : get_copies(slice, role)) names.insert(copy.name());
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -226,6 +274,18 @@ void wait_for_unattended_recovery(SimulatedCluster& cluster,
   if (cluster.get_checker().is_record_loss_allowed()) return;
   cluster.wait_until_clear([&] { return find_unattended_run(cluster, excluded_names); },
                            kOutcomeTimeout * cluster.get_options().heartbeat_interval);
+}
+
+void wait_for_compute_node_expiry(SimulatedCluster& cluster) {
+  cluster.wait_until_clear([&] { return find_stale_compute_node(cluster); },
+                           kExpiryTimeout * cluster.get_options().heartbeat_interval);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    for (const std::string& name : list_stored_names(node.get_disk().get_stored_state())) {
+      cluster.get_loop().require(!cluster.get_node(name).is_compute_node(),
+                                 "roles: the disk of {} lists the compute node {}", node.get_name(),
+                                 name);
+    }
+  }
 }
 
 void wait_for_cleanup(SimulatedCluster& cluster) {

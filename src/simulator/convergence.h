@@ -16,6 +16,9 @@ void wait_for_outcomes(SimulatedCluster& cluster, int timeout_scale);
 void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names = {},
                        int timeout_scale = 1);
 
+// Every node lists exactly the running compute nodes, and no disk lists any.
+void wait_for_compute_node_expiry(SimulatedCluster& cluster);
+
 // Nothing computes, no request is unanswered, and the disks hold nothing but saved states and
 // inputs. Then deletes every run, after which they hold no state.
 void wait_for_cleanup(SimulatedCluster& cluster);

@@ -53,11 +53,15 @@ int compute_holder_margin(SimulatedCluster& cluster, const std::set<std::string>
   return margin;
 }
 
+bool is_in_roster(const pb::MemberStatus& member) {
+  return member.role() == pb::NODE_ROLE_STORAGE && member.mode() != pb::NODE_MODE_REMOVED;
+}
+
 // Whether a record's group may lack a quorum without `missing_count` members of the roster.
 bool may_lack_group_quorum(const pb::ClusterStatus& cluster, int missing_count) {
   std::map<std::string, int> sizes_by_domain;
   for (const pb::MemberStatus& member : cluster.members()) {
-    if (member.mode() != pb::NODE_MODE_REMOVED) ++sizes_by_domain[member.failure_domain()];
+    if (is_in_roster(member)) ++sizes_by_domain[member.failure_domain()];
   }
   const auto sizes = std::views::values(sizes_by_domain);
   const int group_size = choose_group_size(DomainSizes(sizes.begin(), sizes.end()));
@@ -124,9 +128,17 @@ void FaultInjector::start(Duration max_fault_duration) {
   for (const Fault fault : kFaults) {
     if (random_.draw_boolean(enabled_share)) enabled_faults_.push_back(fault);
   }
+  static constexpr std::array kComputeFaults{
+      &FaultInjector::join_compute_nodes,      &FaultInjector::kill_compute_nodes,
+      &FaultInjector::terminate_compute_nodes, &FaultInjector::replace_compute_nodes,
+      &FaultInjector::replace_compute_nodes,   &FaultInjector::pause_compute_nodes,
+      &FaultInjector::clone_compute_disks,     &FaultInjector::change_compute_modes};
+  for (const Fault fault : kComputeFaults) {
+    if (has_compute_nodes_ && random_.draw_boolean(0.4)) enabled_faults_.push_back(fault);
+  }
   min_domain_count_ = count_active_domains(nullptr);
   do {
-    intact_node_ = &draw_node();
+    intact_node_ = &draw_storage_node();
   } while (excluded_names_.contains(intact_node_->get_name()));
   may_exceed_assumptions_ = random_.draw_boolean(0.08);
   data_loss_node_ = nullptr;
@@ -201,13 +213,22 @@ Duration FaultInjector::draw_fault_duration() {
 
 SimulatedNode& FaultInjector::draw_node() { return random_.draw_element(cluster_.get_nodes()); }
 
+SimulatedNode& FaultInjector::draw_storage_node() {
+  while (true) {
+    if (SimulatedNode& node = draw_node(); !node.is_compute_node()) return node;
+  }
+}
+
 void FaultInjector::interrupt_node(SimulatedNode& node, CrashKind kind) {
   node.crash(kind);
   schedule(draw_fault_duration(), [this, &node] { start_node(node); });
 }
 
 void FaultInjector::start_node(SimulatedNode& node) {
-  if (!destroyed_names_.contains(node.get_name())) node.start();
+  // A compute node remembers no member, and its first seeds may have been removed.
+  if (node.is_compute_node()) node.add_seed_address(intact_node_->get_config().address);
+  if (!destroyed_names_.contains(node.get_name()) && !departed_names_.contains(node.get_name()))
+    node.start();
 }
 
 // A node stops if its disk was retired by a later one. The operator then empties it, as it advises.
@@ -244,7 +265,8 @@ void FaultInjector::change_machine(SimulatedNode& node,
 int FaultInjector::count_active_domains(const SimulatedNode* ignored_node) const {
   std::set<std::string> failure_domains;
   for (const SimulatedNode& node : cluster_.get_nodes()) {
-    if (&node != ignored_node && !excluded_names_.contains(node.get_name())) {
+    if (&node != ignored_node && !node.is_compute_node() &&
+        !excluded_names_.contains(node.get_name())) {
       failure_domains.insert(node.get_config().failure_domain);
     }
   }
@@ -319,7 +341,7 @@ void FaultInjector::restore_quorums(const pb::ClusterStatus& cluster) {
   int leaving_count = 0;  // Of the nodes that are not absent.
   for (const pb::MemberStatus& member : cluster.members()) {
     const std::string& name = member.name();
-    if (member.mode() == pb::NODE_MODE_REMOVED) continue;
+    if (!is_in_roster(member)) continue;
     ++member_count;
     if (destroyed_names_.contains(name) || &cluster_.get_node(name) == disconnected_node_) {
       absent_names.insert(name);

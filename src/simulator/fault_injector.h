@@ -14,6 +14,8 @@ class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
 
+  // Also enables the faults of compute nodes, from the next `start` on.
+  void join_compute_nodes();
   // Draws a subset of the fault kinds and injects them until stop. The cluster is healthy.
   // No single fault lasts longer than `max_fault_duration`.
   void start(Duration max_fault_duration);
@@ -34,7 +36,7 @@ class FaultInjector {
   // The nodes that are destroyed, removed or drained, and so hold nothing once repairs are done.
   const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
   bool may_stop(const std::string& name) const {
-    return is_removed(name) || rolled_back_names_.contains(name);
+    return is_removed(name) || rolled_back_names_.contains(name) || departed_names_.contains(name);
   }
 
  private:
@@ -45,6 +47,9 @@ class FaultInjector {
   void schedule_fault(Duration max_gap);
   Duration draw_fault_duration();
   SimulatedNode& draw_node();
+  SimulatedNode& draw_storage_node();
+  // A random subset of the running ones.
+  std::vector<SimulatedNode*> draw_compute_nodes();
   void interrupt_node(SimulatedNode& node, CrashKind kind);
   void start_node(SimulatedNode& node);
   void supervise_rolled_back_node(SimulatedNode& node);
@@ -95,6 +100,12 @@ class FaultInjector {
   void join_nodes_in_partition();
   void drain_node();
   void remove_node();
+  void kill_compute_nodes();
+  void terminate_compute_nodes();
+  void replace_compute_nodes();
+  void pause_compute_nodes();
+  void clone_compute_disks();
+  void change_compute_modes();
 
   SimulatedCluster& cluster_;
   EventLoop& loop_;
@@ -103,6 +114,8 @@ class FaultInjector {
   Duration max_fault_duration_{0};
   uint64_t stop_count_ = 0;
   int join_count_ = 0;
+  bool has_compute_nodes_ = false;
+  std::set<std::string> departed_names_;  // The compute nodes that never start again.
 
   std::vector<NetworkMessage> old_messages_;
   bool is_crash_after_message_armed_ = false;

@@ -25,7 +25,7 @@ void FaultInjector::inject_lasting_faults() {
 }
 
 void FaultInjector::break_links_of_node() {
-  const SimulatedNode& node = draw_node();
+  const SimulatedNode& node = draw_storage_node();
   const NodeLinkDefect defect = random_.draw_element(kNodeLinkDefects);
   if (&node == intact_node_) return;
   // No relay reaches its blobs, so the node counts as lost.
@@ -129,7 +129,7 @@ void FaultInjector::resend_old_messages() {
 }
 
 void FaultInjector::wipe_disk() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   if (!reserve_data_loss(node)) return;
   loop_.log("FAULT wipes the disk of {}", node.get_name());
   interrupt_node(node, CrashKind::kPowerLoss);
@@ -138,7 +138,7 @@ void FaultInjector::wipe_disk() {
 
 // Half of the rollbacks include the other disks of the node's failure domain.
 void FaultInjector::roll_back_disk() {
-  SimulatedNode& first_node = draw_node();
+  SimulatedNode& first_node = draw_storage_node();
   const bool includes_domain = random_.draw_boolean(0.5);
   std::map<int, DiskImage> images;
   for (SimulatedNode& node : cluster_.get_nodes()) {
@@ -163,7 +163,7 @@ void FaultInjector::roll_back_disk() {
 }
 
 void FaultInjector::destroy_node() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   if (&node == intact_node_ || !reserve_data_loss(node) || !reserve_exclusion(node)) return;
   loop_.log("FAULT destroys {}", node.get_name());
   destroyed_names_.insert(node.get_name());
@@ -173,7 +173,7 @@ void FaultInjector::destroy_node() {
 
 // States can be recomputed, so any number may be corrupted. A job's inputs cannot.
 void FaultInjector::corrupt_blobs() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   const double corrupt_share = random_.draw_fraction();
   for (const auto& [digest, blob] : node.get_disk().get_image().blobs) {
     if (!random_.draw_boolean(corrupt_share)) continue;
@@ -185,7 +185,7 @@ void FaultInjector::corrupt_blobs() {
 }
 
 void FaultInjector::corrupt_metadata() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   if (!reserve_data_loss(node)) return;
   loop_.log("FAULT corrupts the metadata of {}", node.get_name());
   interrupt_node(node, CrashKind::kPowerLoss);
@@ -247,14 +247,14 @@ void FaultInjector::join_nodes_in_partition() {
 }
 
 void FaultInjector::drain_node() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   if (!reserve_exclusion(node)) return;
   set_node_mode(node, pb::NODE_MODE_DRAINING);
   schedule(draw_fault_duration(), [this, &node] { set_node_mode(node, pb::NODE_MODE_ACTIVE); });
 }
 
 void FaultInjector::remove_node() {
-  SimulatedNode& node = draw_node();
+  SimulatedNode& node = draw_storage_node();
   are_removals_concurrent_ |= data_loss_node_ == nullptr && random_.draw_boolean(0.5);
   if (&node == intact_node_ || !(are_removals_concurrent_ || reserve_data_loss(node)) ||
       !reserve_exclusion(node)) {

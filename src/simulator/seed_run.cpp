@@ -1,5 +1,7 @@
 #include "simulator/seed_run.h"
 
+#include <algorithm>
+
 #include "simulator/convergence.h"
 #include "simulator/fault_injector.h"
 #include "simulator/workload.h"
@@ -12,6 +14,9 @@ using namespace std::chrono_literals;
 constexpr Duration kRequestTimeout = 300s;
 // Large enough that not all nodes are neighbours.
 constexpr int kSparseNodeCount = 20;
+
+// Every second block of 1,000 seeds.
+bool has_compute_nodes(uint64_t seed) { return seed / 1000 % 2 == 1; }
 
 ClusterOptions draw_cluster_options(uint64_t seed, std::FILE* log_file) {
   Random random(~seed);
@@ -72,6 +77,8 @@ void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInject
   wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
   if (injector.remove_destroyed_nodes())
     wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
+  if (std::ranges::any_of(cluster.get_nodes(), &SimulatedNode::is_compute_node))
+    wait_for_compute_node_expiry(cluster);
   for (const SimulatedNode& node : cluster.get_nodes()) {
     loop.require(node.get_stop_reason().empty() || injector.may_stop(node.get_name()),
                  "liveness: {} has stopped: {}", node.get_name(), node.get_stop_reason());
@@ -87,6 +94,7 @@ SeedResult run_seed(uint64_t seed, std::FILE* log_file) {
   Workload workload(cluster, catalog);
   FaultInjector injector(cluster);
   form_cluster(cluster);
+  if (has_compute_nodes(seed)) injector.join_compute_nodes();
   // More ended runs than a node maintains at once.
   if (loop.get_random().draw_boolean(0.05) && cluster.get_nodes().size() < kSparseNodeCount) {
     workload.build_history(loop.get_random().draw_integer(10, 40));

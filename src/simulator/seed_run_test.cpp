@@ -13,6 +13,7 @@ namespace {
 // One test per seed, so that the shards divide them.
 using SeedRunTest = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(FixedSeeds, SeedRunTest, testing::Range(0, 500));
+INSTANTIATE_TEST_SUITE_P(FixedSeedsWithComputeNodes, SeedRunTest, testing::Range(1000, 1150));
 INSTANTIATE_TEST_SUITE_P(RemovalBesideADisconnectedNode, SeedRunTest, testing::Values(9382713));
 INSTANTIATE_TEST_SUITE_P(HedgeSuspendedByAHungGang, SeedRunTest, testing::Values(95028427));
 

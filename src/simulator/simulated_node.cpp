@@ -22,7 +22,7 @@ SimulatedNode::SimulatedNode(NodeContext& context, int index, NodeConfig config,
       properties_(properties),
       processor_(loop_, config_.solve_slot_count, properties.speed) {
   context.network.attach_endpoint(config_.address, *this);
-  context.checker.add_disk(config_.name, config_.failure_domain, disk_);
+  if (!is_compute_node()) context.checker.add_disk(config_.name, config_.failure_domain, disk_);
 }
 
 void SimulatedNode::add_seed_address(const std::string& address) {
@@ -77,8 +77,9 @@ void SimulatedNode::terminate() {
 
 void SimulatedNode::poll_handover(Instant deadline) {
   post(std::chrono::milliseconds(100), [this, deadline] {
-    if (node_->has_handed_over() || loop_.get_time() >= deadline) return crash(CrashKind::kProcess);
-    poll_handover(deadline);
+    if (!node_->has_handed_over() && loop_.get_time() < deadline) return poll_handover(deadline);
+    node_->announce_exit();
+    crash(CrashKind::kProcess);
   });
 }
 

@@ -102,6 +102,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   MachineFaults& get_faults() { return faults_; }
   void set_worker_defect(WorkerDefect defect) { worker_defect_ = defect; }
   const SimulatedProcessor& get_processor() const { return processor_; }
+  bool is_compute_node() const { return config_.role == pb::NODE_ROLE_COMPUTE; }
   bool is_running() const { return node_ != nullptr; }
   bool is_paused() const { return is_paused_; }
   bool is_ready() const { return is_running() && !is_paused_ && node_->is_ready(); }

@@ -13,6 +13,7 @@ Duration SimulatedNode::draw_sync_duration() {
 }
 
 void SimulatedNode::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) {
+  loop_.require(!is_compute_node(), "roles: compute node {} writes metadata", get_name());
   std::map<std::string, pb::StoredPin> erased_pins;
   for (const MetadataWrite& write : writes) {
     if (const auto& rows = disk_.get_image().metadata;

@@ -12,6 +12,8 @@ namespace {
 
 // The callee may have to copy and distribute the largest inputs.
 constexpr Intervals kProxyTimeout{600};
+// For a request that is sent only once, and may therefore have been lost.
+constexpr Intervals kSingleAttemptTimeout{25};
 
 // Asks the live storage nodes in turn, until one gives an answer other than kUnavailable.
 class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
@@ -43,7 +45,8 @@ class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
   void supervise_call(const std::string& name) {
     if (!handler_ || name != callee_name_) return;
     const Runtime& runtime = context_.runtime;
-    if (runtime.has_elapsed(started_at_, kProxyTimeout)) return end();
+    if (runtime.has_elapsed(started_at_, is_idempotent() ? kProxyTimeout : kSingleAttemptTimeout))
+      return end();
     if (!context_.membership.is_alive(name)) return ask_next_node();
     if ((called_at_ == kDistantPast || is_idempotent()) &&
         runtime.restart_if_elapsed(called_at_, kRequestLifetime)) {
