@@ -25,6 +25,9 @@ module parareal_model
     type(c_funptr) :: get_variable_scale
     type(c_funptr) :: read_input
     type(c_ptr) :: input_store
+    type(c_funptr) :: get_input_shape
+    type(c_funptr) :: read_input_range
+    type(c_funptr) :: declare_record_steps
   end type
 
   type, bind(c), public :: parareal_coarse_solver

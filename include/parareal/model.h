@@ -78,6 +78,24 @@ struct PararealConfig {
    * a large input when a solve needs it. */
   int64_t (*read_input)(void* input_store, const char* name, double* values);
   void* input_store;
+
+  /* Since version 4, and valid until `destroy`. They serve inputs of any size, and are the only
+   * access to a series: an input that is stored in parts, which a node fetches when it needs them.
+   * If one of the last two fails, so does the model's call, whatever that returns. */
+
+  /* Returns the rank of input `name`, or 0 if the job has none, and stores that many extents. */
+  int32_t (*get_input_shape)(void* input_store, const char* name, int64_t shape[PARAREAL_MAX_RANK]);
+  /* Copies a range of the row-major array to `values`, and returns 0 on success. Call it only in
+   * `write_initial_state` and the three `advance_` functions. */
+  int32_t (*read_input_range)(void* input_store, const char* name, int64_t first_value_index,
+                              int64_t value_count, double* values);
+  /* Optional; it affects only the speed. Declares that record k, which is element k of the first
+   * dimension, is read only for steps in [first_step_indexes[k], end_step_indexes[k]). Both arrays
+   * ascend. A node then fetches a solve's records in advance, and no others. Returns 0 on success.
+   */
+  int32_t (*declare_record_steps)(void* input_store, const char* name,
+                                  const int64_t* first_step_indexes,
+                                  const int64_t* end_step_indexes);
 };
 
 typedef struct PararealCoarseSolver {

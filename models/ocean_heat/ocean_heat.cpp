@@ -11,6 +11,7 @@
 #include "ocean_heat/problem/output_fields.h"
 #include "ocean_heat/problem/problem.h"
 #include "ocean_heat/problem/record_coverage.h"
+#include "ocean_heat/problem/record_steps.h"
 #include "ocean_heat/problem/subdaily_forcing.h"
 
 namespace parareal::ocean_heat {
@@ -78,6 +79,7 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   RETURN_IF_ERROR(inputs);
   RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.first_step_index));
   RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.step_count));
+  declare_record_steps(config, parameters, *inputs);
   Result<Problem> new_problem = make_problem(parameters, *inputs);
   RETURN_IF_ERROR(new_problem);
   auto problem = std::make_unique<Problem>(*std::move(new_problem));

@@ -83,6 +83,7 @@ class AttemptSolver final : private GangChannel {
 
   Result<void> solve_command(MemberCommand& command) {
     tag_ = command.tag;
+    expect_later_slices(command.description.task());
     if (command.description.has_input()) {
       state_ = std::move(command.input);
       RETURN_IF_ERROR(set_layout(command.description));
@@ -108,6 +109,13 @@ class AttemptSolver final : private GangChannel {
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(attempt_.send_to_coordinator(tag_, control));
     return send_output();
+  }
+
+  // A gang usually continues with the next slice.
+  void expect_later_slices(const pb::Task& task) {
+    const int64_t first_step_index = get_task_steps(problem_, task).first_step_index;
+    const int64_t end_step_index = get_end_step_index(problem_, problem_.slice_count() - 1);
+    model_.expect_steps({first_step_index, end_step_index - first_step_index});
   }
 
   pb::Problem get_problem(const pb::GangControl::Command& command) const {

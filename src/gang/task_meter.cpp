@@ -79,6 +79,15 @@ void TaskMeter::finish_communication() {
   start_phase(communication_start_time_s_ + duration_s);
 }
 
+void TaskMeter::wait_for_input(const std::function<void()>& wait_for_part) {
+  if (!phase_start_time_s_) return wait_for_part();
+  const double remaining_timeout_s = deadline_s_.exchange(kNoDeadline) - get_steady_time_s();
+  start_communication();
+  wait_for_part();
+  finish_communication();
+  deadline_s_ = get_steady_time_s() + remaining_timeout_s;
+}
+
 void TaskMeter::finish_send(size_t size_bytes) {
   finish_communication();
   measurement_.set_sent_size_bytes(measurement_.sent_size_bytes() + size_bytes);

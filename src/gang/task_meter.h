@@ -31,6 +31,8 @@ class TaskMeter {
   void finish_communication();
   void finish_send(size_t size_bytes);
   void finish_receive();
+  // Calls `wait_for_part`, whose duration is no busy time and does not count toward the timeout.
+  void wait_for_input(const std::function<void()>& wait_for_part);
   // Shows progress in the activity.
   void count_exchange();
 

@@ -71,6 +71,10 @@ enum class MessageKind : int64_t {
   kReadInput = 38,         // Whether to copy the values -> value_count.
   // role, has_values, rank, the shape;; name, units, standard_name, the dimension names.
   kAddField = 39,
+  // These three are valid in any call, as kReadInput is.
+  kGetInputShape = 40,       // -> the shape, which is empty if the job has no such input.
+  kReadInputRange = 41,      // first_value_index, value_count -> status.
+  kDeclareRecordSteps = 42,  // The transfer buffer has both arrays -> status.
 
   // Callbacks of PararealGang.
   kReportWork = 50,  // ; work.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/utf8.h"
+#include "host/input_relay.h"
 #include "host/tile_encoding.h"
 
 namespace parareal::host {
@@ -33,8 +34,8 @@ int32_t HostedInstance::execute_call(const Message& call, const CallbackHandler&
   Result<Message> message = process_->exchange_messages(call);
   while (message && message->kind != MessageKind::kReturn) {
     std::optional<Message> answer;
-    if (message->kind == MessageKind::kReadInput) {
-      answer = read_input(*message);
+    if (is_input_callback(message->kind)) {
+      answer = answer_input_callback(config_, *message, process_->get_transfer_buffer());
       has_read_input = true;
     } else if (handle_callback) {
       answer = handle_callback(*message);
@@ -139,17 +140,6 @@ std::optional<Message> HostedInstance::answer_config_callback(const PararealConf
     default:
       return std::nullopt;
   }
-}
-
-std::optional<Message> HostedInstance::read_input(const Message& request) {
-  const char* name = request.get_text(0);
-  const int64_t value_count = config_.read_input(config_.input_store, name, nullptr);
-  if (request.get_integer(0) != 0) {
-    double* values = process_->get_transfer_buffer().map_values(value_count);
-    if (values == nullptr) return std::nullopt;
-    config_.read_input(config_.input_store, name, values);
-  }
-  return Message{MessageKind::kReturn, {value_count}};
 }
 
 // ModelInstance validates the result before it makes any other call.

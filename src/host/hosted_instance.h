@@ -57,7 +57,6 @@ class HostedInstance final : public ProxyInstance {
                              const CallbackHandler& handle_callback = nullptr);
   std::optional<Message> answer_config_callback(const PararealConfig& config,
                                                 const Message& request);
-  std::optional<Message> read_input(const Message& request);
   bool decode_model_info();
   int64_t get_reduced_value_count(int32_t solver_index) const;
 
@@ -65,7 +64,7 @@ class HostedInstance final : public ProxyInstance {
   const std::unique_ptr<HostProcess> process_;
   GangRelay gang_relay_;
   bool has_artificial_cost_ = false;
-  PararealConfig config_{};  // Only read_input and input_store stay valid.
+  PararealConfig config_{};  // Only input_store and its functions stay valid.
   Message reply_;            // The kReturn of the last call.
   PararealModelInfo info_{};
   // What `info_` points to.

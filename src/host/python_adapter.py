@@ -11,6 +11,7 @@ import os
 import resource
 import struct
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Iterator, Mapping, Sequence
@@ -55,6 +56,9 @@ class Kind(enum.IntEnum):
     REPORT_ERROR = 36
     GET_VARIABLE_SCALE = 37
     ADD_FIELD = 39
+    GET_INPUT_SHAPE = 40
+    READ_INPUT_RANGE = 41
+    DECLARE_RECORD_STEPS = 42
 
 
 class Message(NamedTuple):
@@ -109,6 +113,43 @@ class Field(NamedTuple):
     coordinate_values: Values | None  # None for a variable.
 
 
+class InputRecords:
+    """An input whose first axis can be indexed or sliced during a solve, which reads a copy."""
+
+    _channel_lock = threading.Lock()
+
+    def __init__(self, name: str, shape: Sequence[int]) -> None:
+        self.name = name
+        self.shape = tuple(shape)
+        self._process_id = os.getpid()
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __getitem__(self, key: int | slice) -> Values:
+        try:
+            indexes = range(len(self))[key]
+        except IndexError:
+            raise IndexError(f"{self.name!r} has {len(self)} records; got index {key}") from None
+        if isinstance(indexes, int):
+            return self._read_records(indexes, 1).reshape(self.shape[1:])
+        if indexes.step == 1:
+            return self._read_records(indexes.start, len(indexes))
+        return np.array([self[index] for index in indexes]).reshape(-1, *self.shape[1:])
+
+    def _read_records(self, first_index: int, record_count: int) -> Values:
+        if os.getpid() != self._process_id:
+            raise RuntimeError(f"{self.name!r} was read in a child process; pass it the arrays")
+        record_size = math.prod(self.shape[1:])
+        integers = [first_index * record_size, record_count * record_size]
+        request = Message(Kind.READ_INPUT_RANGE, integers, texts=[self.name])
+        with self._channel_lock:
+            if exchange_messages(request).integers[0] != 0:
+                raise RuntimeError(f"cannot read record {first_index} of {self.name!r}")
+            values = map_values(TRANSFER_BUFFER_DESCRIPTOR, record_count * record_size)
+            return values.reshape(record_count, *self.shape[1:]).copy()
+
+
 class Config:
     """The argument of a model's constructor, valid until it returns."""
 
@@ -144,6 +185,22 @@ class Config:
         if not (shape := self._call_getter(Kind.GET_INPUT, name).integers):
             return None
         return map_values(TRANSFER_BUFFER_DESCRIPTOR, math.prod(shape)).reshape(shape).copy()
+
+    def open_input(self, name: str) -> InputRecords | None:
+        shape = self._call_getter(Kind.GET_INPUT_SHAPE, name).integers
+        return InputRecords(str(name), shape) if shape else None
+
+    def declare_record_steps(
+        self, name: str, first_step_indexes: ArrayLike, end_step_indexes: ArrayLike
+    ) -> None:
+        shape = tuple(self._call_getter(Kind.GET_INPUT_SHAPE, name).integers[:1]) or (0,)
+        buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, 2 * shape[0]).view(np.int64)
+        arrays = (first_step_indexes, end_step_indexes)
+        for row, indexes in zip(buffer.reshape(2, *shape), arrays, strict=True):
+            if np.shape(indexes) != shape:
+                raise ValueError(f"the step indexes have shape={np.shape(indexes)}; expected {shape}")
+            np.copyto(row, np.asarray(indexes), casting="safe")
+        self._call_getter(Kind.DECLARE_RECORD_STEPS, name)
 
     def get_variable_scale(self, name: str) -> float:
         return self._call_getter(Kind.GET_VARIABLE_SCALE, name).numbers[0]

@@ -24,7 +24,7 @@ constexpr int kMinDefaultSliceCount = 8;
 class Checker {
  public:
   Checker(const PararealModel& model, const pb::Problem& problem,
-          std::span<const std::span<const double>> inputs, const Options& options)
+          const InputValues& inputs, const Options& options)
       : model_(model),
         submitted_problem_(problem),
         problem_(problem),
@@ -172,7 +172,7 @@ class Checker {
   const PararealModel& model_;
   const pb::Problem& submitted_problem_;
   pb::Problem problem_;  // Complete.
-  std::span<const std::span<const double>> inputs_;
+  const InputValues& inputs_;
   const Options& options_;
   std::unique_ptr<ModelInstance> instance_;
   int slice_count_ = 1;
@@ -183,7 +183,7 @@ class Checker {
 }  // namespace
 
 Result<Report> check_model(const PararealModel& model, const pb::Problem& problem,
-                           std::span<const std::span<const double>> inputs,
+                           const InputValues& inputs,
                            const Options& options) {
   return Checker(model, problem, inputs, options).run_checks();
 }

@@ -25,7 +25,7 @@ struct Options {
 // `problem` and `inputs` are as for ModelInstance::create. A broken contract is a failed finding. A
 // refused job or a failing fine solve of the serial trajectory is an error.
 Result<Report> check_model(const PararealModel& model, const pb::Problem& problem,
-                           std::span<const std::span<const double>> inputs,
+                           const InputValues& inputs,
                            const Options& options = {});
 
 }  // namespace parareal::model_check

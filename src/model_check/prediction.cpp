@@ -13,7 +13,7 @@ namespace parareal::model_check {
 namespace {
 
 Result<void> truncate_problem(const PararealModel& model,
-                              std::span<const std::span<const double>> inputs, int slice_count,
+                              const InputValues& inputs, int slice_count,
                               pb::Problem& problem) {
   const StepRange last = get_step_range(problem, slice_count - 1);
   problem.set_tolerance(problem.tolerance() * slice_count / problem.slice_count());
@@ -55,7 +55,7 @@ ClusterTiming make_ideal_timing(const pb::Problem& problem) {
 
 Result<Prediction> predict_performance(
     const PararealModel& model, pb::Problem problem,
-    std::span<const std::span<const double>> inputs, int slice_count, double step_duration_s,
+    const InputValues& inputs, int slice_count, double step_duration_s,
     const std::function<Result<void>(int accepted_count)>& on_progress) {
   RETURN_IF_ERROR(truncate_problem(model, inputs, slice_count, problem));
   InProcessOptions options;

@@ -16,7 +16,7 @@ namespace parareal::model_check {
 // Creates instances of `model` one at a time. A failed run gives kModelFailure.
 Result<Prediction> predict_performance(
     const PararealModel& model, pb::Problem problem,
-    std::span<const std::span<const double>> inputs, int slice_count, double step_duration_s,
+    const InputValues& inputs, int slice_count, double step_duration_s,
     const std::function<Result<void>(int accepted_count)>& on_progress);
 
 }  // namespace parareal::model_check

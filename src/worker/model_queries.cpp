@@ -51,16 +51,18 @@ void add_initial_state(const asio::any_io_executor& executor, WorkerProcess& wor
   });
 }
 
-// Sends `requests` to a new worker, and passes its last response to `handle_response` later.
+// Sends `requests` to a new worker, and passes its last response to `handle_response` later. Only
+// with a `pool` can the worker get the parts of a series.
 void query_worker(const asio::any_io_executor& executor, const WorkerCommand& command,
                   const std::vector<pb::WorkerRequest>& requests, std::chrono::seconds timeout,
-                  const QueryHandler& handle_response) {
+                  const QueryHandler& handle_response, WorkerPool* pool = nullptr) {
   const auto started_worker = WorkerProcess::start(executor, command);
   if (!started_worker) {
     return asio::post(
         executor, std::bind_front(handle_response, started_worker.error(), QueryEnd::kWorkerDeath));
   }
   const std::shared_ptr<WorkerProcess>& worker = *started_worker;
+  if (pool != nullptr) pool->serve_inputs(worker);
   const auto timer = start_query_timer(executor, *worker, timeout);
   for (size_t index = 0; index + 1 < requests.size(); ++index) {
     worker->send_request(requests[index], [](auto&&) {});
@@ -121,7 +123,7 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
 }  // namespace
 
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
-                const WorkerCommand& command, double cost_scale, const pb::Job& job,
+                WorkerPool& pool, const WorkerCommand& command, double cost_scale, const pb::Job& job,
                 const std::function<void(Result<SolverSample>)>& callback) {
   const Result<std::vector<BlobHandle>> inputs = find_inputs(store, job.problem());
   if (!inputs) return asio::post(executor, std::bind_front(callback, inputs.error()));
@@ -135,7 +137,7 @@ void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
                  if (!response) return callback(response.error());
                  callback(SolverSample{std::max(response->fine_step_s(), charge_s),
                                        std::max(response->coarse_work_s(), charge_s)});
-               });
+               }, &pool);
 }
 
 ProblemCompleter::ProblemCompleter(asio::any_io_executor executor, const BlobStore& store,

@@ -10,6 +10,7 @@
 #include "protocol/job.pb.h"
 #include "scheme/problem/completed_problem.h"
 #include "storage/blob_store.h"
+#include "worker/process/worker_pool.h"
 #include "worker/process/worker_process.h"
 
 namespace parareal {
@@ -17,7 +18,7 @@ namespace parareal {
 // Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
 // with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.
 void sample_job(const boost::asio::any_io_executor& executor, const BlobStore& store,
-                const WorkerCommand& command, double cost_scale, const pb::Job& job,
+                WorkerPool& pool, const WorkerCommand& command, double cost_scale, const pb::Job& job,
                 const std::function<void(Result<SolverSample>)>& callback);
 
 // Applies complete_problem to submitted problems, few at a time. Use it on `executor` only.

@@ -224,7 +224,10 @@ class InputPartTest : public TaskRunnerTest {
   // Returns once the task waits for its part.
   TaskId start_waiting_task(std::chrono::milliseconds heartbeat_interval) {
     configure_runner({}, /*cost_scale=*/1, heartbeat_interval);
-    pool_->set_input_fetcher([this](const Digest& digest) { fetched_digests_.push_back(digest); });
+    pool_->set_input_fetcher([this](const pb::InputDemand& demand) {
+      const Digest& digest = demand.awaited_part().blob().digest();
+      if (!store->find(digest)) fetched_digests_.push_back(digest);
+    });
     pb::ModelInput& input = *job_->mutable_problem()->mutable_model()->add_inputs();
     input.set_name("forcing.part1");
     input.add_shape(1);

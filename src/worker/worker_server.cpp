@@ -6,10 +6,8 @@
 
 #include <chrono>
 #include <cstdlib>
-#include <cstring>
 #include <exception>
 #include <fstream>
-#include <mutex>
 #include <new>
 #include <set>
 
@@ -20,6 +18,7 @@
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/task.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
 #include "worker/description_files.h"
@@ -27,6 +26,7 @@
 #include "worker/loader/built_in_model.h"
 #include "worker/loader/model_loader.h"
 #include "worker/process/daemon_channel.h"
+#include "worker/process/input_files.h"
 #include "worker/process/nice_values.h"
 #include "worker/process/process_tree.h"
 #include "worker/process/worker_channel.h"
@@ -50,26 +50,11 @@ struct MappedInputs {
   std::vector<std::span<const double>> arrays;
 };
 
-Result<void> verify_bytes(BlobFile& file, std::span<const std::byte> bytes) {
-  BlobVerifier verifier(file);
-  verifier.append(bytes);
-  const auto checksum = verifier.finish();
-  RETURN_IF_ERROR(checksum);
-  file.checksum = *checksum;
-  return {};
-}
-
 Result<void> verify_inputs(MappedInputs& inputs) {
   for (size_t index = 0; index < inputs.files.size(); ++index) {
     RETURN_IF_ERROR(verify_bytes(inputs.files[index], inputs.mappings[index].bytes));
   }
   return {};
-}
-
-using WorkerInputs = google::protobuf::RepeatedPtrField<pb::WorkerInput>;
-
-BlobFile get_blob_file(const pb::WorkerInput& input) {
-  return {input.path(), input.blob().digest(), input.blob().size_bytes(), input.checksum()};
 }
 
 // Leaves the array empty for each index in `deferred_indexes`.
@@ -99,33 +84,6 @@ std::set<size_t> find_later_parts(const pb::Problem& problem) {
     if (is_later_part(problem.model().inputs(index).name())) indexes.insert(index);
   }
   return indexes;
-}
-
-// The reader verifies its copy, which a later change of the file cannot affect. The node pins an
-// input with a path during each task and gang attempt, and any other until the next is requested.
-InputReader make_file_reader(const WorkerInputs& inputs, DaemonChannel& channel) {
-  std::vector<BlobFile> files;
-  std::ranges::transform(inputs, std::back_inserter(files), get_blob_file);
-  return [files = std::move(files), &channel](int input_index,
-                                              std::span<double> values) -> Result<void> {
-    static std::mutex mutex;  // A model may read from several threads.
-    const std::lock_guard lock(mutex);
-    BlobFile file = files[input_index];
-    if (file.path.empty()) {
-      const Result<pb::WorkerInput> input = channel.request_input(file.digest);
-      RETURN_IF_ERROR(input);
-      file = get_blob_file(*input);
-    }
-    const auto mapping = map_blob_file(file);
-    RETURN_IF_ERROR(mapping);
-    if (mapping->bytes.size() != values.size_bytes()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "its blob has size_bytes={}; expected {} from its shape", file.size_bytes,
-                        values.size_bytes());
-    }
-    std::memcpy(values.data(), mapping->bytes.data(), values.size_bytes());
-    return verify_bytes(file, std::as_bytes(values));
-  };
 }
 
 class WorkerServer {
@@ -186,8 +144,11 @@ class WorkerServer {
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
-    auto instance = ModelInstance::create(**model, problem_, inputs->arrays,
-                                          make_file_reader(request.inputs(), channel_));
+    const InputFiles files(request.inputs(), channel_,
+                           std::bind_front(&GangRoles::wait_for_input, &gang_roles_));
+    auto instance = ModelInstance::create(
+        **model, problem_, {inputs->arrays, std::bind_front(&InputFiles::read_part, files)},
+        std::bind_front(&InputFiles::read_input, files));
     RETURN_IF_ERROR(verify_inputs(*inputs));
     return instance;
   }
@@ -252,6 +213,7 @@ class WorkerServer {
     }
     auto inputs = map_inputs(request.inputs());
     RETURN_IF_ERROR(inputs);
+    if (const auto steps = find_solved_steps(problem_, request.task())) (*model_)->expect_steps(*steps);
 
     const double start_cpu_time_s = measure_process_tree().cpu_time_s;
     const auto start_time = Clock::now();

@@ -23,6 +23,7 @@ struct Basin {
         forcing(std::move(forcing)),
         step_duration_s(step_duration_s) {}
 
+  size_t count_velocity_records() const { return owned_record_count + later_velocities.size(); }
   // The record of the currents that is nearest to the middle of a fine step.
   size_t find_velocity_index(int64_t step_index) const;
   VelocityPointer get_velocities(int64_t step_index) const;
@@ -44,7 +45,8 @@ struct Basin {
   Grid grid;
   Mixing mixing;
   Stencil stencil;
-  FaceVelocities velocities;  // The first record.
+  FaceVelocities velocities;      // The first record, unless `owned_record_count` is 0.
+  size_t owned_record_count = 1;  // 0 for a series, all of whose records are loaded on demand.
   Forcing forcing;
   double step_duration_s;              // Of the fine solver.
   VelocityRecords later_velocities;    // The other records.

@@ -90,9 +90,9 @@ double estimate_deep_defect_k(const Basin& basin, double step_count, double adve
 
 // The solver restarts at each record of the currents.
 double estimate_restart_count(const Basin& basin, double step_count) {
-  if (basin.later_velocities.empty()) return 0;
+  if (basin.count_velocity_records() == 1) return 0;
   const std::vector<double>& times = basin.velocity_times;
-  const auto later_count = static_cast<double>(basin.later_velocities.size());
+  const auto later_count = static_cast<double>(basin.count_velocity_records() - 1);
   const double records_per_year =
       are_dated(times) ? later_count / (times.back() - times.front()) : later_count + 1;
   return step_count * std::min(1.0, records_per_year * basin.step_duration_s / kYearDurationS);

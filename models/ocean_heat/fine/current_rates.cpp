@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ocean_heat/problem/face_records.h"
+
 namespace parareal::ocean_heat {
 namespace {
 
@@ -20,14 +22,43 @@ Result<CurrentRates> decode_current_rates(std::span<const double> values, double
   return rates;
 }
 
+// Evaluates the sums of Kernels::compute_exchange_rates and compute_horizontal_rates.
+Result<CurrentRates> evaluate_summary(const Basin& basin, std::span<const double> summary) {
+  // The kernel's sum of nonnegative terms has another order, and fewer than 30 roundings.
+  constexpr double kRoundingFactor = 1 + 0x1p-46;
+  const auto terms = parse_current_summary(basin.grid, basin.boundary, summary);
+  RETURN_IF_ERROR(terms);
+  CurrentRates rates{{}, std::vector<HorizontalRates>(basin.grid.nz)};
+  const auto raise_maximum = [](double& maximum, double value) { maximum = std::max(maximum, value); };
+  const std::vector<LevelCoefficients>& levels = basin.stencil.levels;
+  for (const RateTerm& term : *terms) {
+    const double diffusion = basin.mixing.horizontal_diffusivity_m2_s * term.diffusion_factor;
+    const double sum = diffusion + term.advection_rate;
+    raise_maximum(rates.levels[term.level].diffusion, basin.step_duration_s * diffusion);
+    raise_maximum(rates.levels[term.level].advection, basin.step_duration_s * term.advection_rate);
+    raise_maximum(rates.levels[term.level].total, basin.step_duration_s * sum);
+    const double horizontal = sum + (term.level == 0 ? basin.stencil.restoring_rate : 0);
+    const auto add_vertical_rate = [&](double LevelCoefficients::*conductance) {
+      return horizontal + levels[term.level].inverse_thickness *
+                              ((term.level > 0 ? levels[term.level - 1].*conductance : 0) +
+                               (term.is_bottom ? 0 : levels[term.level].*conductance));
+    };
+    raise_maximum(rates.exchange.horizontal, horizontal);
+    raise_maximum(rates.exchange.linear, add_vertical_rate(&LevelCoefficients::conductance_m_s));
+    raise_maximum(rates.exchange.total,
+                  kRoundingFactor * add_vertical_rate(&LevelCoefficients::convective_conductance_m_s));
+  }
+  return rates;
+}
+
 // The certificate depends on no other rate.
-Result<void> check_total_rate(const BasinView& view, double stated_rate) {
+Result<void> check_total_rate(const BasinView& view, double stated_rate, const std::string& input_name) {
   const double rate = get_fastest_kernels().compute_exchange_rates(view).total;
   if (rate <= stated_rate) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "model.inputs.{} states a total rate of {} per second; expected at least {}, "
-                    "which a record of the currents has: remove that input",
-                    kVelocityRatesName, stated_rate, rate);
+                    "which a record of the currents has",
+                    input_name, stated_rate, rate);
 }
 
 }  // namespace
@@ -42,7 +73,7 @@ CurrentRates compute_current_rates(const Basin& basin, const Kernels& kernels) {
                       std::max(rates.exchange.total, exchange.total)};
     kernels.compute_horizontal_rates(view, rates.levels.data());
   };
-  include_record(basin.velocities);
+  if (basin.owned_record_count > 0) include_record(basin.velocities);
   for (size_t index = 0; index < basin.later_velocities.size(); ++index) {
     include_record(*basin.later_velocities.get_record(index));
   }
@@ -65,16 +96,20 @@ Result<std::vector<double>> compute_velocity_rates_input(const PararealConfig& c
 
 Result<CurrentRates> resolve_current_rates(const Inputs& inputs, Problem& problem) {
   Basin& basin = problem.basin;
-  if (inputs.velocity_rates.empty() || basin.later_velocities.is_resident()) {
+  const bool is_series = inputs.is_series(kFaceVelocitiesName);
+  if (!is_series && (inputs.velocity_rates.empty() || basin.later_velocities.is_resident())) {
     return compute_current_rates(basin);
   }
-  Result<CurrentRates> rates = decode_current_rates(inputs.velocity_rates, basin.step_duration_s);
+  Result<CurrentRates> rates = is_series ? evaluate_summary(basin, inputs.face_velocities_summary)
+      : decode_current_rates(inputs.velocity_rates, basin.step_duration_s);
   RETURN_IF_ERROR(rates);
   const double stated_rate = rates->exchange.total;
-  RETURN_IF_ERROR(check_total_rate({basin, basin.stencil, basin.velocities}, stated_rate));
+  const std::string name = is_series ? std::string(kFaceVelocitiesName) + kSummarySuffix : kVelocityRatesName;
+  if (!is_series)
+    RETURN_IF_ERROR(check_total_rate({basin, basin.stencil, basin.velocities}, stated_rate, name));
   basin.later_velocities = basin.later_velocities.transform_records(
-      [&basin, stated_rate, parts = inputs.parts](FaceVelocities record) {
-        const Result<void> status = check_total_rate({basin, basin.stencil, record}, stated_rate);
+      [&basin, stated_rate, name, parts = inputs.parts](FaceVelocities record) {
+        const Result<void> status = check_total_rate({basin, basin.stencil, record}, stated_rate, name);
         if (status) return record;
         parts->report_error(status.error());
         return FaceVelocities(basin.grid);

@@ -1,4 +1,5 @@
-// Reads records of inputs that are split into parts. Memory holds one part of each input.
+// Reads records of series, and of inputs that are split into parts NAME.partN. Memory holds one
+// record or part of each input.
 #pragma once
 
 #include <map>
@@ -24,10 +25,17 @@ struct ValueRange {
 class InputParts {
  public:
   explicit InputParts(const PararealConfig& config)
-      : input_store_(config.input_store), read_input_(config.read_input) {}
+      : input_store_(config.input_store), read_input_(config.read_input), read_input_range_(config.read_input_range) {}
 
   // Checks the sizes of the parts, and reads no values. An unsplit input has one part.
   Result<void> add_input(const std::string& name, size_t record_value_count, ValueRange range);
+  // Reads no values. Returns a record of zeros, which is valid until `load_record` is called.
+  std::span<const double> add_series(const std::string& name, size_t record_count,
+                                     size_t record_value_count, std::optional<ValueRange> range);
+  bool is_series(const std::string& name) const {
+    return inputs_.contains(name) && inputs_.at(name).is_series;
+  }
+  // Also true for a series.
   bool is_split(const std::string& name) const;
   // Returns 0 for an input that was not added.
   size_t count_records(const std::string& name) const;
@@ -42,16 +50,19 @@ class InputParts {
  private:
   struct Input {
     size_t record_value_count;
-    ValueRange range;
+    std::optional<ValueRange> range;
     std::vector<size_t> first_record_indexes = {0};  // Of each part, then the record count.
     std::optional<size_t> loaded_part_index = {};
     std::vector<double> values = {};
+    bool is_series = false;
   };
 
+  void check_loaded_values(const std::string& name, Input& input);
   size_t count_values(const std::string& name, size_t part_index) const;
 
   void* input_store_;
   decltype(PararealConfig::read_input) read_input_;
+  decltype(PararealConfig::read_input_range) read_input_range_;
   std::map<std::string, Input> inputs_;
   Result<void> status_;
 };

@@ -84,6 +84,46 @@ Result<void> read_limits(const PararealConfig& config, const std::string& name, 
   return {};
 }
 
+std::vector<int64_t> get_input_shape(const PararealConfig& config, const std::string& name) {
+  std::vector<int64_t> shape(PARAREAL_MAX_RANK);
+  shape.resize(config.get_input_shape(config.input_store, name.c_str(), shape.data()));
+  return shape;
+}
+
+Result<void> check_record_times(const std::string& name, std::span<const double> times,
+                                size_t record_count) {
+  if (times.size() != record_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{}_times has {} values; expected one for each record of {}",
+                      name, times.size(), name);
+  }
+  if (times.front() >= 1 || times.back() <= 1 - 1e-7) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.{}_times runs from {} to {} years; expected an annual cycle "
+                    "below 1, or dates from 1",
+                    name, times.front(), times.back());
+}
+
+// Reads the times of the series `name`, and none of its records. Returns a record of zeros.
+Result<std::span<const double>> open_series(const PararealConfig& config, InputParts& parts,
+                                            const std::string& name,
+                                            const std::vector<int64_t>& record_shape,
+                                            std::optional<ValueRange> range,
+                                            std::span<const double>& times) {
+  const std::vector<int64_t> shape = get_input_shape(config, name);
+  if (!std::ranges::equal(std::span(shape).subspan(1), record_shape)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{} has shape {}; expected records of shape {} from the depth, "
+                      "latitude and longitude axes",
+                      name, shape, record_shape);
+  }
+  RETURN_IF_ERROR(read_axis(config, (name + "_times").c_str(), {0, 1e4, "years"}, times));
+  RETURN_IF_ERROR(check_record_times(name, times, shape[0]));
+  size_t value_count = 1;
+  for (const int64_t extent : record_shape) value_count *= extent;
+  return parts.add_series(name, shape[0], value_count, range);
+}
+
 // Reads the input `name`, which may lack the record axis, and the input `name`_times. Without that
 // axis the times are ignored, because a continuation inherits those of an input that it replaces.
 // `limits` receives the input `name`_range; it is null for a velocity, which has none.
@@ -91,6 +131,17 @@ Result<void> read_records(const PararealConfig& config, InputParts& parts, const
                           std::vector<int64_t> shape, ValueRange range,
                           std::span<const double>& values, std::span<const double>& times,
                           std::span<const double>* limits = nullptr) {
+  if (limits != nullptr) {
+    RETURN_IF_ERROR(read_array(config, (name + kSummarySuffix).c_str(), {2},
+                               {range.minimum, range.maximum, range.units, false}, *limits));
+    if (!limits->empty() && get_input_shape(config, name).size() > shape.size()) {
+      const auto zeros = open_series(config, parts, name, shape,
+                                     ValueRange{limits->front(), limits->back(), range.units}, times);
+      RETURN_IF_ERROR(zeros);
+      values = *zeros;
+      return {};
+    }
+  }
   const PararealArray* array = config.get_input(&config, name.c_str());
   const bool has_record_axis = array != nullptr && array->rank != std::ssize(shape);
   if (has_record_axis) shape.insert(shape.begin(), kAnySize);
@@ -105,16 +156,7 @@ Result<void> read_records(const PararealConfig& config, InputParts& parts, const
   if (!has_record_axis) times = {};
   const bool needs_times = limits != nullptr && parts.is_split(name);
   if (times.empty() && !needs_times) return {};
-  if (times.size() != parts.count_records(name)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.inputs.{}_times has {} values; expected one for each record of {}",
-                      name, times.size(), name);
-  }
-  if (times.front() >= 1 || times.back() <= 1 - 1e-7) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "model.inputs.{}_times runs from {} to {} years; expected an annual cycle "
-                    "below 1, or dates from 1",
-                    name, times.front(), times.back());
+  return check_record_times(name, times, parts.count_records(name));
 }
 
 Result<void> read_currents(const PararealConfig& config, const std::vector<int64_t>& shape,
@@ -137,6 +179,34 @@ Result<void> read_currents(const PararealConfig& config, const std::vector<int64
                     "their records; expected the same number of records at the same times");
 }
 
+Result<void> read_face_velocities(const PararealConfig& config, const std::vector<int64_t>& shape,
+                                  Inputs& inputs) {
+  const std::string name = kFaceVelocitiesName;
+  if (get_input_shape(config, name).empty()) return {};
+  if (inputs.has_currents() || !inputs.velocity_potential.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs has {} and also eastward_velocity, northward_velocity or "
+                      "velocity_potential; expected only one form of the currents",
+                      name);
+  }
+  RETURN_IF_ERROR(open_series(config, *inputs.parts, name, shape, std::nullopt, inputs.velocity_times));
+  return read_array(config, (name + kSummarySuffix).c_str(), {kAnySize}, {0, 1e30, "", false},
+                    inputs.face_velocities_summary);
+}
+
+Result<void> read_first_boundary_record(const PararealConfig& config, const std::vector<int64_t>& shape,
+                                        const ValueRange& range, Inputs& inputs) {
+  std::span<const double> record;
+  RETURN_IF_ERROR(read_array(config, kFirstBoundaryRecordName, shape, range, record));
+  if (!inputs.is_series("boundary_temperature")) return {};
+  inputs.boundary_temperature = record;
+  if (!record.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.boundary_temperature is a series; expected one of its records in "
+                    "model.inputs.{}",
+                    kFirstBoundaryRecordName);
+}
+
 Result<void> read_potential(const PararealConfig& config, Inputs& inputs) {
   constexpr const char* kName = "velocity_potential";
   constexpr ValueRange kPotentials{-1e12, 1e12, "m^2/s", false};
@@ -151,6 +221,7 @@ Result<void> read_potential(const PararealConfig& config, Inputs& inputs) {
 
 size_t Inputs::get_velocity_record_count() const {
   if (!has_currents()) return 1;
+  if (is_series(kFaceVelocitiesName)) return parts->count_records(kFaceVelocitiesName);
   if (has_split_currents())
     return parts->count_records(eastward_velocity.empty() ? "northward_velocity"
                                                           : "eastward_velocity");
@@ -202,7 +273,9 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
                                kTemperatures, inputs.boundary_temperature,
                                inputs.boundary_temperature_times,
                                &inputs.boundary_temperature_range));
+  RETURN_IF_ERROR(read_first_boundary_record(config, {nz, 2 * (nx + ny)}, kTemperatures, inputs));
   RETURN_IF_ERROR(read_potential(config, inputs));
+  RETURN_IF_ERROR(read_face_velocities(config, {nz, ny, nx}, inputs));
   RETURN_IF_ERROR(read_array(config, kVelocityRatesName, {1 + nz, 3},
                              {0, 1e30, "per second or step"}, inputs.velocity_rates));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},

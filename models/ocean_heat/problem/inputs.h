@@ -96,11 +96,14 @@ struct Inputs {
   std::span<const double> surface_heat_flux_range = {};
   std::span<const double> boundary_temperature_range = {};
   std::span<const double> velocity_rates = {};  // [1 + nz][3]; see current_rates.h.
+  std::span<const double> face_velocities_summary = {};
 
-  // The span of a split input holds only its first part. May be null if no input is split.
+  // The span of a split input holds only its first part, and that of a series one record that
+  // stands for the others. May be null if no input is split.
   std::shared_ptr<InputParts> parts = {};
 
   bool is_split(const std::string& name) const { return parts && parts->is_split(name); }
+  bool is_series(const std::string& name) const { return parts && parts->is_series(name); }
   bool has_split_currents() const {
     return is_split("eastward_velocity") || is_split("northward_velocity");
   }
@@ -110,10 +113,10 @@ struct Inputs {
   }
 
   size_t get_cell_count() const { return depths.size() * latitudes.size() * longitudes.size(); }
-  bool has_currents() const { return !eastward_velocity.empty() || !northward_velocity.empty(); }
+  bool has_currents() const { return !eastward_velocity.empty() || !northward_velocity.empty() || is_series(kFaceVelocitiesName); }
   // The generated currents have one record.
   size_t get_velocity_record_count() const;
-  // Requires has_currents(). The result is valid until the next call.
+  // Requires a velocity component. The result is valid until the next call.
   CurrentRecord load_current_record(size_t record_index) const;
 };
 

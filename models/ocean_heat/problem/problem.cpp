@@ -5,6 +5,7 @@
 
 #include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
+#include "ocean_heat/problem/face_records.h"
 #include "ocean_heat/problem/generated_currents.h"
 #include "ocean_heat/problem/input_fields.h"
 #include "ocean_heat/support/portable_math.h"
@@ -50,11 +51,21 @@ FaceVelocities convert_current_record(const Grid& grid, const CurrentRecord& rec
 
 FaceVelocities make_first_currents(const Grid& grid, const Parameters& parameters,
                                    const Inputs& inputs) {
+  if (inputs.is_series(kFaceVelocitiesName)) return FaceVelocities(Grid());
   return adjust_currents(grid, make_unadjusted_currents(grid, parameters, inputs),
                          inputs.velocity_potential);
 }
 
 VelocityRecords make_later_currents(const Grid& grid, const Inputs& inputs) {
+  if (inputs.is_series(kFaceVelocitiesName)) {
+    const auto load_record = [grid, parts = inputs.parts](size_t index) {
+      auto record = decode_face_velocities(grid, parts->load_record(kFaceVelocitiesName, index));
+      if (record) return *std::move(record);
+      parts->report_error(record.error());
+      return FaceVelocities(grid);
+    };
+    return {inputs.get_velocity_record_count(), load_record, /*is_resident=*/false};
+  }
   // The loader of split currents outlives the spans of `inputs`, and reads none of them.
   return {inputs.get_velocity_record_count() - 1,
           [grid, inputs](size_t index) {
@@ -171,6 +182,7 @@ Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs)
   FaceVelocities first_currents = make_first_currents(*grid, parameters, inputs);
   Basin basin(*std::move(grid), make_mixing(parameters), std::move(first_currents),
               *std::move(forcing), parameters.dt_s);
+  basin.owned_record_count = inputs.is_series(kFaceVelocitiesName) ? 0 : 1;
   basin.later_velocities = make_later_currents(basin.grid, inputs);
   basin.velocity_times.assign(inputs.velocity_times.begin(), inputs.velocity_times.end());
   basin.boundary = *std::move(boundary);

@@ -69,6 +69,36 @@ int64_t read_input(void* /*input_store*/, const char* name, double* values) {
   return value_count;
 }
 
+int32_t get_input_shape(void* /*input_store*/, const char* name, int64_t* shape) {
+  const std::vector extents = call_service({MessageKind::kGetInputShape, {}, {}, {name}}).integers;
+  std::ranges::copy(extents, shape);
+  return static_cast<int32_t>(extents.size());
+}
+
+int32_t read_input_range(void* /*input_store*/, const char* name, int64_t first_value_index,
+                         int64_t value_count, double* values) {
+  const ServiceLink link;
+  const Message request{MessageKind::kReadInputRange, {first_value_index, value_count}, {}, {name}};
+  const int32_t status = link.exchange_messages(request).get_int32(0);
+  if (status != 0 || value_count == 0) return status;
+  const int64_t size_bytes = value_count * sizeof(double);
+  std::memcpy(values, link.map_transfer_buffer(size_bytes), size_bytes);
+  return 0;
+}
+
+int32_t declare_record_steps(void* input_store, const char* name, const int64_t* first_step_indexes,
+                             const int64_t* end_step_indexes) {
+  std::array<int64_t, PARAREAL_MAX_RANK> shape{};
+  get_input_shape(input_store, name, shape.data());
+  const ServiceLink link;
+  if (const int64_t size_bytes = shape[0] * sizeof(int64_t); size_bytes > 0) {
+    std::byte* buffer = link.map_transfer_buffer(2 * size_bytes);
+    std::memcpy(buffer, first_step_indexes, size_bytes);
+    std::memcpy(buffer + size_bytes, end_step_indexes, size_bytes);
+  }
+  return link.exchange_messages({MessageKind::kDeclareRecordSteps, {}, {}, {name}}).get_int32(0);
+}
+
 PararealConfig make_config(const Message& call, InputArrays& inputs) {
   return {
       .host = &inputs,
@@ -113,6 +143,9 @@ PararealConfig make_config(const Message& call, InputArrays& inputs) {
           },
       .read_input = read_input,
       .input_store = &inputs,  // Unused, but a model may compare it with NULL.
+      .get_input_shape = get_input_shape,
+      .read_input_range = read_input_range,
+      .declare_record_steps = declare_record_steps,
   };
 }
 

@@ -79,7 +79,8 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
         ConfigHost& config_host = get_host(config);
         config_host.read_input_names.insert(name);
         const auto entry = config_host.inputs.find(name);
-        if (entry == config_host.inputs.end()) return nullptr;
+        if (entry == config_host.inputs.end() || !config_host.input_store.check_whole_read(name))
+          return nullptr;
         if (entry->second.values == nullptr) {
           std::vector<double>& values = config_host.loaded_values[name];
           values.resize(config_host.input_store.read_input(name, nullptr));
@@ -102,6 +103,23 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
             return static_cast<InputStore*>(input_store)->read_input(name, values);
           },
       .input_store = &host.input_store,
+      .get_input_shape =
+          [](void* input_store, const char* name, int64_t* shape) {
+            const std::vector extents = static_cast<InputStore*>(input_store)->get_shape(name);
+            std::ranges::copy(extents, shape);
+            return static_cast<int32_t>(extents.size());
+          },
+      .read_input_range = [](void* input_store, const char* name, int64_t first_value_index,
+                             int64_t value_count, double* values) -> int32_t {
+        InputStore& store = *static_cast<InputStore*>(input_store);
+        return store.read_range(name, first_value_index, value_count, values) ? 0 : 1;
+      },
+      .declare_record_steps = [](void* input_store, const char* name,
+                                 const int64_t* first_step_indexes,
+                                 const int64_t* end_step_indexes) -> int32_t {
+        InputStore& store = *static_cast<InputStore*>(input_store);
+        return store.declare_record_steps(name, first_step_indexes, end_step_indexes) ? 0 : 1;
+      },
   };
 }
 
@@ -126,7 +144,7 @@ Result<void> add_inputs(const pb::Problem& problem, std::span<const std::span<co
   }
   for (int index = 0; index < problem.model().inputs_size(); ++index) {
     const pb::ModelInput& input = problem.model().inputs(index);
-    const bool is_deferred = has_reader && inputs[index].empty();
+    const bool is_deferred = input.is_series() || (has_reader && inputs[index].empty());
     if (!is_deferred && std::cmp_not_equal(inputs[index].size(), multiply_extents(input.shape()))) {
       return make_error(ErrorCode::kInvalidArgument,
                         "model.inputs.{} has {} values; expected shape=[{}]", input.name(),
@@ -247,14 +265,16 @@ void collect_field(void* host, const PararealField* field) {
 }  // namespace
 
 Result<void> visit_model_config(const pb::Problem& problem,
-                                std::span<const std::span<const double>> inputs,
+                                const InputValues& inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
   RETURN_IF_ERROR(validate_problem(problem));
   ParameterReader reader("model", problem.model().parameters());
-  InputStore input_store(problem, make_memory_reader(inputs));
+  InputStore input_store;
   ConfigHost host{reader, input_store, {}, {}, problem, {}};
-  RETURN_IF_ERROR(add_inputs(problem, inputs, /*has_reader=*/false, host));
+  RETURN_IF_ERROR(add_inputs(problem, inputs.arrays, /*has_reader=*/false, host));
+  RETURN_IF_ERROR(input_store.open_inputs(problem, make_memory_reader(inputs.arrays), inputs.read_part));
   Result<void> status = visit(make_config(host, problem));
+  RETURN_IF_ERROR(input_store.finish_call());
   RETURN_IF_ERROR(reader.get_first_error());
   return status;
 }
@@ -268,20 +288,20 @@ ModelInstance::~ModelInstance() {
 
 Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
     const PararealModel& model, const pb::Problem& problem,
-    std::span<const std::span<const double>> inputs) {
+    const InputValues& inputs) {
   return create(model, problem, inputs, nullptr);
 }
 
 Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
     const PararealModel& model, const pb::Problem& problem,
-    std::span<const std::span<const double>> inputs, InputReader reader) {
+    const InputValues& inputs, InputReader reader) {
   RETURN_IF_ERROR(validate_problem(problem));
   RETURN_IF_ERROR(validate_model(model, problem));
   std::unique_ptr<ModelInstance> instance(new ModelInstance(model, problem));
   ConfigHost host{instance->reader_, instance->input_store_, {}, {}, problem, {}};
-  RETURN_IF_ERROR(add_inputs(problem, inputs, reader != nullptr, host));
-  instance->input_store_ =
-      InputStore(problem, reader ? std::move(reader) : make_memory_reader(inputs));
+  RETURN_IF_ERROR(add_inputs(problem, inputs.arrays, reader != nullptr, host));
+  RETURN_IF_ERROR(instance->input_store_.open_inputs(
+      problem, reader ? std::move(reader) : make_memory_reader(inputs.arrays), inputs.read_part));
 
   if (const ModelProxy* proxy = ModelProxy::find_proxy(model)) {
     Result<std::unique_ptr<ProxyInstance>> proxy_instance = proxy->start_instance();
@@ -295,6 +315,7 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   const PararealConfig config = make_config(host, problem);
   const int32_t status = model.create(&config, &instance->info_, &instance->instance_);
   instance->is_created_ = status == 0;
+  RETURN_IF_ERROR(instance->input_store_.finish_call());
   // A model that fails may stop reading keys, so unread ones count only after success.
   RETURN_IF_ERROR(instance->reader_.get_first_error());
   RETURN_IF_ERROR(instance->check_status(status, "create"));
@@ -415,6 +436,11 @@ Result<void> ModelInstance::set_initial_state(const PararealArray& state) {
 
 Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name,
                                          std::span<const double> output) {
+  if (const Result<void> reads = input_store_.finish_call(); !reads) {
+    has_failed_call_ = true;
+    if (!fault_) fault_ = reads.error();
+    return reads.error();
+  }
   if (status == 0) {
     if (proxy_instance_ && !is_within_range(output)) {
       record_fault(
@@ -448,9 +474,8 @@ Result<double> ModelInstance::validate_work(double work, std::string_view functi
 }
 
 Result<void> ModelInstance::check_results() {
-  if (!proxy_instance_) return {};
   const std::optional<Error> fault = std::exchange(fault_, std::nullopt);
-  RETURN_IF_ERROR(proxy_instance_->check_files());
+  if (proxy_instance_) RETURN_IF_ERROR(proxy_instance_->check_files());
   return fault ? *fault : Result<void>();
 }
 
@@ -477,6 +502,7 @@ Result<void> ModelInstance::write_initial_state(std::span<double> state) {
     std::ranges::copy(initial_state_, state.begin());
     return {};
   }
+  input_store_.start_solve();
   return check_status(model_.write_initial_state(instance_, state.data()), "write_initial_state",
                       state);
 }
@@ -485,6 +511,7 @@ Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_
                                          int64_t step_count) {
   CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
   if (step_count == 0) return {};
+  input_store_.start_solve({{first_step_index, step_count}});
   return check_status(model_.advance_fine(instance_, state.data(), first_step_index, step_count),
                       "advance_fine", state);
 }
@@ -492,6 +519,7 @@ Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_
 Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,
                                              int64_t first_step_index, int64_t step_count) {
   double work = 0;
+  input_store_.start_solve({{first_step_index, step_count}});
   RETURN_IF_ERROR(check_status(model_.advance_coarse(instance_, solver_index, state.data(),
                                                      first_step_index, step_count, &work),
                                "advance_coarse", state));
@@ -544,6 +572,7 @@ Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_
                                            int64_t step_count) {
   CHECK(can_split_solver(solver_index), "solver_index={} cannot be split", solver_index);
   double work = 0;
+  input_store_.start_solve({{first_step_index, step_count}});
   RETURN_IF_ERROR(
       check_status(model_.advance_tile(instance_, &gang, solver_index, tile_state.data(),
                                        first_step_index, step_count, &work),

@@ -34,21 +34,21 @@ struct CoarseEstimate {
 // Calls `visit` with the config that the model's `create` would receive. Fails if `visit` fails or
 // reads an invalid value.
 Result<void> visit_model_config(const pb::Problem& problem,
-                                std::span<const std::span<const double>> inputs,
+                                const InputValues& inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit);
 
 class ModelInstance {
  public:
-  // `inputs[i]` holds the values of problem.model().inputs(i) and must outlive the instance.
+  // The values of `inputs.arrays` must outlive the instance.
   // Fails with kInvalidArgument if the model refuses the job or does not read one of its keys.
   static Result<std::unique_ptr<ModelInstance>> create(
       const PararealModel& model, const pb::Problem& problem,
-      std::span<const std::span<const double>> inputs);
-  // As above, but `inputs` is needed only during the call, and `reader` serves read_input. It also
+      const InputValues& inputs);
+  // As above, but those are needed only during the call, and `reader` serves read_input. It also
   // supplies each input whose span is empty, if the model asks for it.
   static Result<std::unique_ptr<ModelInstance>> create(
       const PararealModel& model, const pb::Problem& problem,
-      std::span<const std::span<const double>> inputs, InputReader reader);
+      const InputValues& inputs, InputReader reader);
   ~ModelInstance();
   ModelInstance(const ModelInstance&) = delete;
   ModelInstance& operator=(const ModelInstance&) = delete;
@@ -63,6 +63,10 @@ class ModelInstance {
   // As advance_fine, and fails if the output is not finite.
   Result<void> advance_fine_checked(std::span<double> state, int64_t first_step_index,
                                     int64_t step_count);
+
+  // The next solves cover `steps`, in ascending order. It affects only which parts are prefetched.
+  void expect_steps(StepRange steps) { input_store_.expect_steps(steps); }
+  const std::string& get_undeclared_read() const { return input_store_.get_undeclared_read(); }
 
   // Includes the accuracy levels.
   int get_coarse_solver_count() const {
@@ -90,7 +94,7 @@ class ModelInstance {
 
   // Whatever was computed from the calls since the last check, their failures included, counts only
   // if this succeeds. It fails after a fault, which is any failure or non-finite output of a
-  // plug-in except PARAREAL_REJECTED, and if the plug-in's files have changed.
+  // plug-in except PARAREAL_REJECTED or a failed read of an input, and if the plug-in's files have changed.
   Result<void> check_results();
   // Whether a plug-in's process has ended, so that all calls fail.
   bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }

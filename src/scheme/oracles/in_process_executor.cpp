@@ -60,7 +60,7 @@ struct Slice {
 class TaskSolver {
  public:
   TaskSolver(const PararealModel& model, const pb::Problem& problem,
-             std::span<const std::span<const double>> model_inputs)
+             const InputValues& model_inputs)
       : model_(model), problem_(problem), model_inputs_(model_inputs) {}
 
   Result<TaskOutput> solve_task(const pb::Task& task,
@@ -84,7 +84,7 @@ class TaskSolver {
  private:
   const PararealModel& model_;
   const pb::Problem& problem_;
-  const std::span<const std::span<const double>> model_inputs_;
+  const InputValues& model_inputs_;
   std::unique_ptr<ModelInstance> instance_;
 };
 
@@ -118,7 +118,7 @@ class Executor final : private TaskSource {
   }
 
   // Executes tasks until the run ends. Any number of threads may call it.
-  void execute_tasks(const PararealModel& model, std::span<const std::span<const double>> inputs) {
+  void execute_tasks(const PararealModel& model, const InputValues& inputs) {
     TaskSolver solver(model, problem_, inputs);
     std::unique_lock lock(mutex_);
     while (true) {
@@ -254,7 +254,7 @@ class Executor final : private TaskSource {
 }  // namespace
 
 Result<InProcessRun> run_in_process(const PararealModel& model, const pb::Problem& problem,
-                                    std::span<const std::span<const double>> inputs,
+                                    const InputValues& inputs,
                                     const InProcessOptions& options) {
   RETURN_IF_ERROR(validate_problem(problem));
   const auto failure = find_sample_failure(problem, TaskSolver(model, problem, inputs));

@@ -41,7 +41,7 @@ struct InProcessRun {
 // `problem` is complete; `inputs` is as for ModelInstance::create. Memory holds a few states for
 // each slice between the frontier and the chain.
 Result<InProcessRun> run_in_process(const PararealModel& model, const pb::Problem& problem,
-                                    std::span<const std::span<const double>> inputs = {},
+                                    const InputValues& inputs = {},
                                     const InProcessOptions& options = {});
 
 // W: the work of `certificates`, divided by the steps of the whole run.

@@ -43,7 +43,7 @@ Result<ThreadGangOutput> solve_tiles_on_threads(const PararealTiling& tiling,
 // `model_inputs` is as for ModelInstance::create.
 Result<ThreadGangOutput> execute_task_on_threads(
     const PararealModel& model, const pb::Problem& problem,
-    std::span<const std::span<const double>> model_inputs, const pb::Task& task,
+    const InputValues& model_inputs, const pb::Task& task,
     std::span<const double> state, const std::vector<PararealTile>& tiles,
     const GangHints& hints = {});
 

@@ -41,6 +41,21 @@ StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task) {
           steps.step_count - task.skipped_step_count() - task.omitted_step_count()};
 }
 
+std::optional<StepRange> find_solved_steps(const pb::Problem& problem, const pb::Task& task) {
+  switch (task.kind()) {
+    case pb::TASK_KIND_FINE:
+    case pb::TASK_KIND_COARSE:
+    case pb::TASK_KIND_REDUCED_STEP:
+    case pb::TASK_KIND_REDUCED_DEFECT:
+    case pb::TASK_KIND_SAMPLE:
+      return get_task_steps(problem, task);
+    case pb::TASK_KIND_PROBE:
+      return get_step_range(problem, task.probe().slice_index());
+    default:
+      return std::nullopt;
+  }
+}
+
 pb::Task make_next_sweep_task(const pb::Problem& problem, const pb::Task& task,
                               const pb::Blob& output) {
   if (task.kind() == pb::TASK_KIND_COARSE && problem.scheme().has_single_sweep())

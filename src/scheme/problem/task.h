@@ -2,6 +2,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 
 #include "scheme/problem/problem.h"
 #include "scheme/scheme.pb.h"
@@ -26,6 +27,9 @@ inline bool is_part(const pb::Task& task) {
 }
 
 StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task);
+
+// The steps within which `task` calls a solver, and so may read inputs. Nothing for arithmetic.
+std::optional<StepRange> find_solved_steps(const pb::Problem& problem, const pb::Task& task);
 
 // The task that follows `task` in a sweep, and starts from its `output`.
 pb::Task make_next_sweep_task(const pb::Problem& problem, const pb::Task& task,

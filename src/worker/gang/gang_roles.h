@@ -15,6 +15,10 @@ class GangRoles {
   Result<void> serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
                             const pb::Problem& problem);
   Result<void> serve_coordinator(const pb::GangCoordinatorSettings& settings);
+  // Calls `wait_for_part`, whose duration does not count against a member.
+  void wait_for_input(const std::function<void()>& wait_for_part) {
+    member_ && *member_ ? (*member_)->wait_for_input(wait_for_part) : wait_for_part();
+  }
 
  private:
   Result<std::unique_ptr<GangMember>> create_member(const pb::GangMemberSettings& settings);

@@ -6,6 +6,13 @@
 #include "transport/frame.h"
 
 namespace parareal {
+namespace {
+
+Error make_closed_channel_error() {
+  return make_error(ErrorCode::kUnavailable, "the daemon closed the worker's channel");
+}
+
+}  // namespace
 
 bool DaemonChannel::read_request(pb::WorkerRequest& request) {
   if (queued_requests_.empty()) return read_message(request);
@@ -20,18 +27,22 @@ bool DaemonChannel::write_response(const pb::WorkerResponse& response) const {
   return static_cast<bool>(write_exactly(descriptor_, std::as_bytes(std::span(frame))));
 }
 
-Result<pb::WorkerInput> DaemonChannel::request_input(const Digest& digest) {
+Result<void> DaemonChannel::announce_demand(const pb::InputDemand& demand) const {
   pb::WorkerResponse question;
-  question.set_needed_input_digest(digest);
-  if (write_response(question)) {
-    for (pb::WorkerRequest message; read_message(message);) {
-      if (message.provided_input().blob().digest() == digest) return message.provided_input();
-      if (message.has_provided_input())
-        return make_error(ErrorCode::kModelFailure, "several processes called read_input at once");
-      queued_requests_.push_back(message);
-    }
+  *question.mutable_input_demand() = demand;
+  return write_response(question) ? Result<void>() : make_closed_channel_error();
+}
+
+Result<pb::WorkerInput> DaemonChannel::request_input(const pb::InputDemand& demand) {
+  RETURN_IF_ERROR(announce_demand(demand));
+  for (pb::WorkerRequest message; read_message(message);) {
+    if (message.provided_input().blob().digest() == demand.awaited_part().blob().digest())
+      return message.provided_input();
+    if (message.has_provided_input())
+      return make_error(ErrorCode::kModelFailure, "several processes called read_input at once");
+    queued_requests_.push_back(message);
   }
-  return make_error(ErrorCode::kUnavailable, "the daemon closed the worker's channel");
+  return make_closed_channel_error();
 }
 
 bool DaemonChannel::read_message(pb::WorkerRequest& message) const {

@@ -15,8 +15,9 @@ class DaemonChannel {
  public:
   bool read_request(pb::WorkerRequest& request);
   bool write_response(const pb::WorkerResponse& response) const;
-  // Waits until the node has that input of the job. Call it only while serving a request.
-  Result<pb::WorkerInput> request_input(const Digest& digest);
+  // Call these two only while serving a request. The second waits until the node has the awaited part.
+  Result<void> announce_demand(const pb::InputDemand& demand) const;
+  Result<pb::WorkerInput> request_input(const pb::InputDemand& demand);
 
  private:
   bool read_message(pb::WorkerRequest& message) const;

@@ -67,7 +67,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker, is_member});
-  (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
+  serve_inputs(*worker);
   send_first_request(**worker);
   (*worker)->send_creation_request(
       make_creation_request(store_, problem, *inputs),
@@ -93,9 +93,15 @@ void WorkerPool::end_idle_workers(const pb::Problem& problem) {
   }
 }
 
-void WorkerPool::request_input(const Digest& digest) {
-  if (const BlobHandle blob = store_.find(digest)) return provide_input(blob);
-  fetch_input_(digest);
+void WorkerPool::serve_inputs(const std::shared_ptr<WorkerProcess>& worker) {
+  std::erase_if(served_workers_, [](const auto& served_worker) { return served_worker.expired(); });
+  served_workers_.push_back(worker);
+  worker->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
+}
+
+void WorkerPool::request_input(const pb::InputDemand& demand) {
+  if (const BlobHandle blob = store_.find(demand.awaited_part().blob().digest())) provide_input(blob);
+  fetch_input_(demand);
 }
 
 void WorkerPool::cancel_preparations(const pb::Problem& problem) {
@@ -107,7 +113,9 @@ void WorkerPool::cancel_preparations(const pb::Problem& problem) {
 }
 
 void WorkerPool::provide_input(const BlobHandle& blob) {
-  for (const Entry& entry : entries_) entry.worker->provide_input(store_, blob);
+  for (const auto& served_worker : served_workers_) {
+    if (const auto worker = served_worker.lock()) worker->provide_input(store_, blob);
+  }
 }
 
 void WorkerPool::evict_workers() {

@@ -144,10 +144,10 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (error || !is_running()) co_return;
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
-    if (response.needed_input_digest().empty()) {
+    if (!response.has_input_demand()) {
       dispatch_response(std::move(response));
     } else if (request_input_) {
-      start_input_wait(response.needed_input_digest());
+      handle_input_demand(response.input_demand());
     } else {
       break;
     }
@@ -174,22 +174,25 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   }
 }
 
-void WorkerProcess::start_input_wait(const Digest& digest) {
-  input_wait_ = InputWait{digest, std::chrono::steady_clock::now()};
-  request_input_(digest);
+void WorkerProcess::handle_input_demand(const pb::InputDemand& demand) {
+  if (demand.has_awaited_part())
+    input_wait_ = InputWait{demand.awaited_part(), std::chrono::steady_clock::now()};
+  request_input_(demand);
 }
 
 void WorkerProcess::renew_input_request() {
   if (!input_wait_) return;
-  const Digest digest = input_wait_->digest;
-  if (++input_wait_->interval_count <= kInputWaitTimeout.count) return request_input_(digest);
+  pb::InputDemand demand;
+  *demand.mutable_awaited_part() = input_wait_->part;
+  const Digest& digest = demand.awaited_part().blob().digest();
+  if (++input_wait_->interval_count <= kInputWaitTimeout.count) return request_input_(demand);
   exit_error_code_ = ErrorCode::kUnavailable;
   terminate(fmt::format("waited {} heartbeat intervals for its input with sha256={}",
                         kInputWaitTimeout.count, format_hex(digest)));
 }
 
 void WorkerProcess::provide_input(const BlobStore& store, const BlobHandle& blob) {
-  if (!is_running() || !input_wait_ || input_wait_->digest != blob->digest) return;
+  if (!is_running() || !input_wait_ || input_wait_->part.blob().digest() != blob->digest) return;
   input_wait_time_ += std::chrono::steady_clock::now() - input_wait_->counted_until;
   input_wait_.reset();
   provided_input_ = blob;

@@ -50,9 +50,9 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void resume();
   void terminate(std::string reason = "was stopped");
 
-  // `request_input` is called when the worker starts to wait for an input, and once per heartbeat
-  // interval until `provide_input`.
-  void set_input_requester(std::function<void(const Digest&)> request_input) {
+  // `request_input` is called with each demand of the worker, and with its awaited part once per
+  // heartbeat interval until `provide_input`.
+  void set_input_requester(std::function<void(const pb::InputDemand&)> request_input) {
     request_input_ = std::move(request_input);
   }
   // Ignored unless the worker waits for `blob`.
@@ -67,7 +67,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
 
  private:
   struct InputWait {
-    Digest digest;
+    pb::InputDemand::Part part;
     std::chrono::steady_clock::time_point counted_until;  // In `input_wait_time_`.
     int interval_count = 0;
   };
@@ -82,7 +82,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   // Returns the wait status.
   int reap_process();
   void monitor_process(std::chrono::microseconds interval, int stopped_interval_count);
-  void start_input_wait(const Digest& digest);
+  void handle_input_demand(const pb::InputDemand& demand);
   // The time for which the worker has waited for inputs since the last call.
   std::chrono::steady_clock::duration take_input_wait_time();
   void renew_input_request();
@@ -102,7 +102,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::function<void()> creation_callback_;  // Null unless the model is being created.
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
-  std::function<void(const Digest&)> request_input_;
+  std::function<void(const pb::InputDemand&)> request_input_;
   std::optional<InputWait> input_wait_;
   std::chrono::steady_clock::duration input_wait_time_{};
   BlobHandle provided_input_;

@@ -1,0 +1,68 @@
+#include "worker/process/input_files.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+
+namespace parareal {
+
+BlobFile get_blob_file(const pb::WorkerInput& input) {
+  return {input.path(), input.blob().digest(), input.blob().size_bytes(), input.checksum()};
+}
+
+Result<void> verify_bytes(BlobFile& file, std::span<const std::byte> bytes) {
+  BlobVerifier verifier(file);
+  verifier.append(bytes);
+  const auto checksum = verifier.finish();
+  RETURN_IF_ERROR(checksum);
+  file.checksum = *checksum;
+  return {};
+}
+
+InputFiles::InputFiles(const WorkerInputs& inputs, DaemonChannel& channel,
+                       WaitObserver observe_wait)
+    : channel_(channel), observe_wait_(std::move(observe_wait)) {
+  std::ranges::transform(inputs, std::back_inserter(files_), get_blob_file);
+}
+
+Result<void> InputFiles::read_input(int input_index, std::span<double> values) const {
+  pb::InputDemand demand;
+  pb::InputDemand::Part& part = *demand.mutable_awaited_part();
+  part.set_input_digest(files_[input_index].digest);
+  part.mutable_blob()->set_digest(part.input_digest());
+  part.mutable_blob()->set_size_bytes(files_[input_index].size_bytes);
+  return copy_blob(demand, std::as_writable_bytes(values));
+}
+
+Result<void> InputFiles::read_part(const pb::InputDemand& demand,
+                                   std::span<std::byte> bytes) const {
+  if (!demand.has_awaited_part()) return channel_.announce_demand(demand);
+  const Result<void> status = copy_blob(demand, bytes);
+  if (status) return {};
+  fmt::print(stderr, "cannot read a part of an input: {}\n", status.error().message);
+  std::_Exit(EXIT_FAILURE);
+}
+
+Result<void> InputFiles::copy_blob(const pb::InputDemand& demand,
+                                   std::span<std::byte> bytes) const {
+  const auto known_file =
+      std::ranges::find(files_, demand.awaited_part().blob().digest(), &BlobFile::digest);
+  BlobFile file = known_file == files_.end() ? BlobFile{} : *known_file;
+  if (file.path.empty()) {
+    Result<pb::WorkerInput> input = pb::WorkerInput();
+    observe_wait_([&] { input = channel_.request_input(demand); });
+    RETURN_IF_ERROR(input);
+    file = get_blob_file(*input);
+  }
+  const auto mapping = map_blob_file(file);
+  RETURN_IF_ERROR(mapping);
+  if (mapping->bytes.size() != bytes.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "its blob has size_bytes={}; expected {} from its shape", file.size_bytes,
+                      bytes.size());
+  }
+  std::memcpy(bytes.data(), mapping->bytes.data(), bytes.size());
+  return verify_bytes(file, bytes);
+}
+
+}  // namespace parareal
