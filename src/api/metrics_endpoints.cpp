@@ -65,6 +65,14 @@ void add_protocol_metrics(MetricWriter& writer, const NodeStatistics& node) {
   writer.add_sample("takeovers_total", "Slices taken over from another node.", node.takeover_total);
   writer.add_sample("repaired_copies_total", "Lost copies of saved states that were restored.",
                     node.repaired_copy_total);
+  writer.add_sample("input_cache_bytes",
+                    "Parts of inputs in this node's cache or in transfer to it.",
+                    node.input_cache_size_bytes);
+  writer.add_sample("input_fetched_bytes_total", "Parts of inputs that this node has fetched.",
+                    node.input_fetched_bytes_total);
+  writer.add_sample("input_waits_total",
+                    "Parts of inputs that were missing when a solve read them.",
+                    node.input_wait_total);
 }
 
 void add_server_metrics(MetricWriter& writer, const Service& service) {

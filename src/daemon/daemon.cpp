@@ -321,8 +321,8 @@ class Daemon {
           return collect_metrics(config_.node, services, link_context_->statistics, *host_);
         },
         [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
-          sample_job(event_loop_.get_executor(), *store_, problem_completer_->get_command(),
-                     config_.cost_scale, job, callback);
+          sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
+                     problem_completer_->get_command(), config_.cost_scale, job, callback);
         }});
     continuation_starter_.emplace(event_loop_, *backend_);
     const api::ServerConfig server_config{

@@ -148,6 +148,10 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
   read_paths(reader, std::filesystem::absolute(directory), config);
   config.node.solve_slot_count =
       static_cast<int>(reader.get_integer("solve_slots", 0, kMaxSolveSlotCount, 1));
+  config.node.input_cache_size_bytes =
+      reader.get_integer("input_cache_mib", 0, int64_t{1} << 30,
+                         std::max(1024, 128 * config.node.solve_slot_count))
+      << 20;
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);

@@ -25,9 +25,10 @@ NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& 
           static_cast<int64_t>(kDiskTimeout / (config.heartbeat_interval * kTickPeriod.count)))) {
   add_disk_probes();
   node_.emplace(std::move(config), stored_state, static_cast<Environment&>(*this));
-  services_.worker_pool.set_input_fetcher([this](const Digest& digest) {
-    if (!is_stopped_) node_->handle_input_needed(digest);
-  });
+  services_.worker_pool.set_input_fetcher(
+      [this](const Digest& problem_digest, const pb::InputDemand& demand) {
+        if (!is_stopped_) node_->handle_input_needed(problem_digest, demand);
+      });
   schedule_tick(Duration::zero());
 }
 

@@ -15,7 +15,9 @@ class GangMember {
   // Solves the commands of one attempt after another, until the daemon closes the session socket.
   // Fails if the model's process ends first.
   Result<void> serve_attempts(ModelInstance& model, const pb::Problem& problem);
-  void wait_for_input(const std::function<void()>& wait_for_part) { meter_.wait_for_input(wait_for_part); }
+  void wait_for_input(const std::function<void()>& wait_for_part) {
+    meter_.wait_for_input(wait_for_part);
+  }
 
  private:
   const FileDescriptor session_socket_;

@@ -198,7 +198,9 @@ class Config:
         arrays = (first_step_indexes, end_step_indexes)
         for row, indexes in zip(buffer.reshape(2, *shape), arrays, strict=True):
             if np.shape(indexes) != shape:
-                raise ValueError(f"the step indexes have shape={np.shape(indexes)}; expected {shape}")
+                raise ValueError(
+                    f"the step indexes have shape={np.shape(indexes)}; expected {shape}"
+                )
             np.copyto(row, np.asarray(indexes), casting="safe")
         self._call_getter(Kind.DECLARE_RECORD_STEPS, name)
 

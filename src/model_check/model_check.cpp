@@ -23,8 +23,8 @@ constexpr int kMinDefaultSliceCount = 8;
 
 class Checker {
  public:
-  Checker(const PararealModel& model, const pb::Problem& problem,
-          const InputValues& inputs, const Options& options)
+  Checker(const PararealModel& model, const pb::Problem& problem, const InputValues& inputs,
+          const Options& options)
       : model_(model),
         submitted_problem_(problem),
         problem_(problem),
@@ -44,6 +44,7 @@ class Checker {
     RETURN_IF_ERROR(check_processes());
     RETURN_IF_ERROR(recreate_instance());
     RETURN_IF_ERROR(check_solvers());
+    check_record_steps();
     if (report_.is_passed() && problem_.max_tile_count() > 0) RETURN_IF_ERROR(check_gang());
     // Growth is meaningless for a solver that is not a function of its arguments.
     if (report_.is_passed()) RETURN_IF_ERROR(check_bounds());
@@ -120,6 +121,13 @@ class Checker {
     return {};
   }
 
+  void check_record_steps() {
+    if (!instance_->has_record_steps()) return;
+    const std::string& read = instance_->get_undeclared_read();
+    report_.findings.push_back({"record_steps", read.empty() ? Verdict::kPassed : Verdict::kFailed,
+                                read.empty() ? "each solve read only its declared records" : read});
+  }
+
   Result<void> check_gang() {
     std::array<std::unique_ptr<ModelInstance>, kMaxCheckedTileCount> members;
     for (std::unique_ptr<ModelInstance>& member : members) {
@@ -183,8 +191,7 @@ class Checker {
 }  // namespace
 
 Result<Report> check_model(const PararealModel& model, const pb::Problem& problem,
-                           const InputValues& inputs,
-                           const Options& options) {
+                           const InputValues& inputs, const Options& options) {
   return Checker(model, problem, inputs, options).run_checks();
 }
 

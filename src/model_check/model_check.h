@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "model_check/report.h"
 #include "parareal/model.h"
+#include "scheme/model/input_store.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal::model_check {
@@ -25,7 +26,6 @@ struct Options {
 // `problem` and `inputs` are as for ModelInstance::create. A broken contract is a failed finding. A
 // refused job or a failing fine solve of the serial trajectory is an error.
 Result<Report> check_model(const PararealModel& model, const pb::Problem& problem,
-                           const InputValues& inputs,
-                           const Options& options = {});
+                           const InputValues& inputs, const Options& options = {});
 
 }  // namespace parareal::model_check

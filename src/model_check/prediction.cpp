@@ -12,9 +12,8 @@
 namespace parareal::model_check {
 namespace {
 
-Result<void> truncate_problem(const PararealModel& model,
-                              const InputValues& inputs, int slice_count,
-                              pb::Problem& problem) {
+Result<void> truncate_problem(const PararealModel& model, const InputValues& inputs,
+                              int slice_count, pb::Problem& problem) {
   const StepRange last = get_step_range(problem, slice_count - 1);
   problem.set_tolerance(problem.tolerance() * slice_count / problem.slice_count());
   problem.set_step_count(last.first_step_index + last.step_count - problem.first_step_index());
@@ -54,9 +53,8 @@ ClusterTiming make_ideal_timing(const pb::Problem& problem) {
 }  // namespace
 
 Result<Prediction> predict_performance(
-    const PararealModel& model, pb::Problem problem,
-    const InputValues& inputs, int slice_count, double step_duration_s,
-    const std::function<Result<void>(int accepted_count)>& on_progress) {
+    const PararealModel& model, pb::Problem problem, const InputValues& inputs, int slice_count,
+    double step_duration_s, const std::function<Result<void>(int accepted_count)>& on_progress) {
   RETURN_IF_ERROR(truncate_problem(model, inputs, slice_count, problem));
   InProcessOptions options;
   options.on_accepted = [&](const pb::Certificate& certificate, auto, auto) {

@@ -95,6 +95,7 @@ struct Node::Components {
     leaders.handle_tick();
     scheduler.handle_tick(pause);
     delegator.handle_tick();
+    runs.get_part_fetcher().handle_tick();
     copies.handle_tick();
     self_tester.handle_tick();
     slices.handle_tick();
@@ -249,8 +250,9 @@ void Node::handle_blob_unreadable(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->blobs.handle_unreadable(digest); });
 }
 
-void Node::handle_input_needed(const Digest& digest) {
-  components_->context.runtime.process_event([&] { components_->runs.request_part(digest); });
+void Node::handle_input_needed(const Digest& problem_digest, const pb::InputDemand& demand) {
+  components_->context.runtime.process_event(
+      [&] { components_->runs.get_part_fetcher().handle_demand(problem_digest, demand); });
 }
 
 void Node::announce_exit() {
@@ -329,6 +331,7 @@ NodeStatistics Node::get_statistics() const {
   statistics.running_task_count = components_->scheduler.get_running_count();
   statistics.queued_task_count =
       std::ssize(components_->scheduler.get_tasks()) - statistics.running_task_count;
+  components_->runs.get_part_fetcher().write_statistics(statistics);
   return statistics;
 }
 

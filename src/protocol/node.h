@@ -45,9 +45,9 @@ class Node {
   // Replaces NodeConfig::models.
   void set_models(const std::vector<std::string>& models);
 
-  // A worker waits for a later part of a split input, which is not in the store. Repeat it once per
-  // heartbeat interval, and fail the task or member after kInputWaitTimeout.
-  void handle_input_needed(const Digest& digest);
+  // A worker needs parts of the inputs of the problem with that compute_problem_digest. Repeat an
+  // awaited part once per heartbeat interval, and fail the task or member after kInputWaitTimeout.
+  void handle_input_needed(const Digest& problem_digest, const pb::InputDemand& demand);
   // The outputs are in the store, not yet fsynced.
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   // Call handle_blob_lost first for each input that caused the failure.

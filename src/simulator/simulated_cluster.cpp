@@ -46,6 +46,7 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   config.cluster_id = kClusterId;
   config.seed_addresses = {options.seed_address};
   config.solve_slot_count = options.solve_slot_count;
+  config.input_cache_size_bytes = options.input_cache_size_bytes;
   config.models = model_ids_;
   config.heartbeat_interval = options_.heartbeat_interval;
   SimulatedNode& added = nodes_.emplace_back(context_, nodes_.size(), config, options.machine);

@@ -22,6 +22,7 @@ struct NodeOptions {
   MachineProperties machine = {};
   std::string seed_address = "n0";
   pb::NodeRole role = pb::NODE_ROLE_STORAGE;
+  int64_t input_cache_size_bytes = NodeConfig().input_cache_size_bytes;
 };
 
 class SimulatedCluster {

@@ -134,6 +134,13 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   // `on_response` once, with kUnavailable if the process is down or dies.
   void send_request(const pb::ClientRequest& request, ResponseHandler on_response);
 
+  // Both require a running node. The first returns false if the disk is full.
+  bool upload_blob(const pb::Blob& blob);
+  void demand_inputs(const Digest& problem_digest, const pb::InputDemand& demand) {
+    node_->handle_input_needed(problem_digest, demand);
+  }
+  int64_t get_sent_blob_bytes() const { return sent_blob_bytes_; }
+
   void receive_message(std::string message) override;
   void receive_blob(const pb::Blob& blob) override;
 
@@ -197,6 +204,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
 
   NodeContext& context_;
   EventLoop& loop_;
+  int64_t sent_blob_bytes_ = 0;
   int index_;
   NodeConfig config_;
   MachineProperties properties_;

@@ -112,6 +112,7 @@ void SimulatedNode::send_blob(const std::string& address, const Digest& digest) 
   blob.set_size_bytes(stored->size_bytes);
   processor_.add_overhead(blob.size_bytes() * properties_.blob_byte_cost_s);
   active_transfers_.insert({address, digest});
+  sent_blob_bytes_ += blob.size_bytes();
   const Duration duration = context_.network.send_blob(
       index_, address, blob,
       [this, crash_count = crash_count_] { return crash_count == crash_count_; });
@@ -126,10 +127,15 @@ void SimulatedNode::receive_blob(const pb::Blob& blob) {
   });
 }
 
+bool SimulatedNode::upload_blob(const pb::Blob& blob) {
+  if (!disk_.write_blob(blob)) return false;
+  node_->handle_blob_uploaded(blob.digest());
+  return true;
+}
+
 bool SimulatedNode::upload_inputs(const pb::Job& job) {
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
-    if (!disk_.write_blob(input.blob())) return false;
-    node_->handle_blob_uploaded(input.blob().digest());
+    if (!upload_blob(input.blob())) return false;
   }
   return true;
 }

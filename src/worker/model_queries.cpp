@@ -62,7 +62,7 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
         executor, std::bind_front(handle_response, started_worker.error(), QueryEnd::kWorkerDeath));
   }
   const std::shared_ptr<WorkerProcess>& worker = *started_worker;
-  if (pool != nullptr) pool->serve_inputs(worker);
+  if (pool != nullptr) pool->serve_inputs(worker, requests.front().create_model().problem());
   const auto timer = start_query_timer(executor, *worker, timeout);
   for (size_t index = 0; index + 1 < requests.size(); ++index) {
     worker->send_request(requests[index], [](auto&&) {});
@@ -122,8 +122,8 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
 
 }  // namespace
 
-void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
-                WorkerPool& pool, const WorkerCommand& command, double cost_scale, const pb::Job& job,
+void sample_job(const asio::any_io_executor& executor, const BlobStore& store, WorkerPool& pool,
+                const WorkerCommand& command, double cost_scale, const pb::Job& job,
                 const std::function<void(Result<SolverSample>)>& callback) {
   const Result<std::vector<BlobHandle>> inputs = find_inputs(store, job.problem());
   if (!inputs) return asio::post(executor, std::bind_front(callback, inputs.error()));
@@ -131,13 +131,15 @@ void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
   request.mutable_sample_solvers();
   const double charge_s = job.step_cost_us() * 1e-6 * cost_scale;
   // The handler's copy of `inputs` keeps their files.
-  query_worker(executor, command, {make_creation_request(store, job.problem(), *inputs), request},
-               kSampleTimeout,
-               [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
-                 if (!response) return callback(response.error());
-                 callback(SolverSample{std::max(response->fine_step_s(), charge_s),
-                                       std::max(response->coarse_work_s(), charge_s)});
-               }, &pool);
+  query_worker(
+      executor, command, {make_creation_request(store, job.problem(), *inputs), request},
+      kSampleTimeout,
+      [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
+        if (!response) return callback(response.error());
+        callback(SolverSample{std::max(response->fine_step_s(), charge_s),
+                              std::max(response->coarse_work_s(), charge_s)});
+      },
+      &pool);
 }
 
 ProblemCompleter::ProblemCompleter(asio::any_io_executor executor, const BlobStore& store,

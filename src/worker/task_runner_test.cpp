@@ -224,7 +224,7 @@ class InputPartTest : public TaskRunnerTest {
   // Returns once the task waits for its part.
   TaskId start_waiting_task(std::chrono::milliseconds heartbeat_interval) {
     configure_runner({}, /*cost_scale=*/1, heartbeat_interval);
-    pool_->set_input_fetcher([this](const pb::InputDemand& demand) {
+    pool_->set_input_fetcher([this](const Digest&, const pb::InputDemand& demand) {
       const Digest& digest = demand.awaited_part().blob().digest();
       if (!store->find(digest)) fetched_digests_.push_back(digest);
     });

@@ -213,7 +213,8 @@ class WorkerServer {
     }
     auto inputs = map_inputs(request.inputs());
     RETURN_IF_ERROR(inputs);
-    if (const auto steps = find_solved_steps(problem_, request.task())) (*model_)->expect_steps(*steps);
+    if (const auto steps = find_solved_steps(problem_, request.task()))
+      (*model_)->expect_steps(*steps);
 
     const double start_cpu_time_s = measure_process_tree().cpu_time_s;
     const auto start_time = Clock::now();

@@ -29,7 +29,9 @@ Result<CurrentRates> evaluate_summary(const Basin& basin, std::span<const double
   const auto terms = parse_current_summary(basin.grid, basin.boundary, summary);
   RETURN_IF_ERROR(terms);
   CurrentRates rates{{}, std::vector<HorizontalRates>(basin.grid.nz)};
-  const auto raise_maximum = [](double& maximum, double value) { maximum = std::max(maximum, value); };
+  const auto raise_maximum = [](double& maximum, double value) {
+    maximum = std::max(maximum, value);
+  };
   const std::vector<LevelCoefficients>& levels = basin.stencil.levels;
   for (const RateTerm& term : *terms) {
     const double diffusion = basin.mixing.horizontal_diffusivity_m2_s * term.diffusion_factor;
@@ -38,21 +40,23 @@ Result<CurrentRates> evaluate_summary(const Basin& basin, std::span<const double
     raise_maximum(rates.levels[term.level].advection, basin.step_duration_s * term.advection_rate);
     raise_maximum(rates.levels[term.level].total, basin.step_duration_s * sum);
     const double horizontal = sum + (term.level == 0 ? basin.stencil.restoring_rate : 0);
-    const auto add_vertical_rate = [&](double LevelCoefficients::*conductance) {
+    const auto add_vertical_rate = [&](double LevelCoefficients::* conductance) {
       return horizontal + levels[term.level].inverse_thickness *
                               ((term.level > 0 ? levels[term.level - 1].*conductance : 0) +
                                (term.is_bottom ? 0 : levels[term.level].*conductance));
     };
     raise_maximum(rates.exchange.horizontal, horizontal);
     raise_maximum(rates.exchange.linear, add_vertical_rate(&LevelCoefficients::conductance_m_s));
-    raise_maximum(rates.exchange.total,
-                  kRoundingFactor * add_vertical_rate(&LevelCoefficients::convective_conductance_m_s));
+    raise_maximum(
+        rates.exchange.total,
+        kRoundingFactor * add_vertical_rate(&LevelCoefficients::convective_conductance_m_s));
   }
   return rates;
 }
 
 // The certificate depends on no other rate.
-Result<void> check_total_rate(const BasinView& view, double stated_rate, const std::string& input_name) {
+Result<void> check_total_rate(const BasinView& view, double stated_rate,
+                              const std::string& input_name) {
   const double rate = get_fastest_kernels().compute_exchange_rates(view).total;
   if (rate <= stated_rate) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -100,16 +104,19 @@ Result<CurrentRates> resolve_current_rates(const Inputs& inputs, Problem& proble
   if (!is_series && (inputs.velocity_rates.empty() || basin.later_velocities.is_resident())) {
     return compute_current_rates(basin);
   }
-  Result<CurrentRates> rates = is_series ? evaluate_summary(basin, inputs.face_velocities_summary)
-      : decode_current_rates(inputs.velocity_rates, basin.step_duration_s);
+  Result<CurrentRates> rates =
+      is_series ? evaluate_summary(basin, inputs.face_velocities_summary)
+                : decode_current_rates(inputs.velocity_rates, basin.step_duration_s);
   RETURN_IF_ERROR(rates);
   const double stated_rate = rates->exchange.total;
-  const std::string name = is_series ? std::string(kFaceVelocitiesName) + kSummarySuffix : kVelocityRatesName;
+  const std::string name =
+      is_series ? std::string(kFaceVelocitiesName) + kSummarySuffix : kVelocityRatesName;
   if (!is_series)
     RETURN_IF_ERROR(check_total_rate({basin, basin.stencil, basin.velocities}, stated_rate, name));
   basin.later_velocities = basin.later_velocities.transform_records(
       [&basin, stated_rate, name, parts = inputs.parts](FaceVelocities record) {
-        const Result<void> status = check_total_rate({basin, basin.stencil, record}, stated_rate, name);
+        const Result<void> status =
+            check_total_rate({basin, basin.stencil, record}, stated_rate, name);
         if (status) return record;
         parts->report_error(status.error());
         return FaceVelocities(basin.grid);

@@ -22,8 +22,9 @@ CurrentRates compute_current_rates(const Basin& basin,
 // Returns the values of Inputs::velocity_rates for a job.
 Result<std::vector<double>> compute_velocity_rates_input(const PararealConfig& config);
 
-// Computes the rates, unless the currents are a series, or are split and `inputs` states them. `problem` then checks
-// each record against the stated rates when it loads it, and must no longer be moved.
+// Computes the rates, unless the currents are a series, or are split and `inputs` states them.
+// `problem` then checks each record against the stated rates when it loads it, and must no longer
+// be moved.
 Result<CurrentRates> resolve_current_rates(const Inputs& inputs, Problem& problem);
 
 }  // namespace parareal::ocean_heat

@@ -37,7 +37,8 @@ Result<void> InputParts::add_input(const std::string& name, size_t record_value_
 }
 
 std::span<const double> InputParts::add_series(const std::string& name, size_t record_count,
-                                               size_t record_value_count, std::optional<ValueRange> range) {
+                                               size_t record_value_count,
+                                               std::optional<ValueRange> range) {
   Input& input = inputs_[name];
   input = {.record_value_count = record_value_count,
            .range = range,
@@ -61,9 +62,11 @@ std::span<const double> InputParts::load_record(const std::string& name, size_t 
   if (input.is_series) {
     if (std::exchange(input.loaded_part_index, record_index) == record_index) return input.values;
     const int64_t value_count = std::ssize(input.values);
-    if (read_input_range_(input_store_, name.c_str(), static_cast<int64_t>(record_index) * value_count,
-                          value_count, input.values.data()) != 0) {
-      report_error(make_error(ErrorCode::kIo, "cannot read record {} of model.inputs.{}", record_index, name));
+    if (read_input_range_(input_store_, name.c_str(),
+                          static_cast<int64_t>(record_index) * value_count, value_count,
+                          input.values.data()) != 0) {
+      report_error(make_error(ErrorCode::kIo, "cannot read record {} of model.inputs.{}",
+                              record_index, name));
     }
     check_loaded_values(name, input);
     return input.values;

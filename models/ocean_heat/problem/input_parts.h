@@ -25,7 +25,9 @@ struct ValueRange {
 class InputParts {
  public:
   explicit InputParts(const PararealConfig& config)
-      : input_store_(config.input_store), read_input_(config.read_input), read_input_range_(config.read_input_range) {}
+      : input_store_(config.input_store),
+        read_input_(config.read_input),
+        read_input_range_(config.read_input_range) {}
 
   // Checks the sizes of the parts, and reads no values. An unsplit input has one part.
   Result<void> add_input(const std::string& name, size_t record_value_count, ValueRange range);

@@ -135,8 +135,9 @@ Result<void> read_records(const PararealConfig& config, InputParts& parts, const
     RETURN_IF_ERROR(read_array(config, (name + kSummarySuffix).c_str(), {2},
                                {range.minimum, range.maximum, range.units, false}, *limits));
     if (!limits->empty() && get_input_shape(config, name).size() > shape.size()) {
-      const auto zeros = open_series(config, parts, name, shape,
-                                     ValueRange{limits->front(), limits->back(), range.units}, times);
+      const auto zeros =
+          open_series(config, parts, name, shape,
+                      ValueRange{limits->front(), limits->back(), range.units}, times);
       RETURN_IF_ERROR(zeros);
       values = *zeros;
       return {};
@@ -189,13 +190,15 @@ Result<void> read_face_velocities(const PararealConfig& config, const std::vecto
                       "velocity_potential; expected only one form of the currents",
                       name);
   }
-  RETURN_IF_ERROR(open_series(config, *inputs.parts, name, shape, std::nullopt, inputs.velocity_times));
+  RETURN_IF_ERROR(
+      open_series(config, *inputs.parts, name, shape, std::nullopt, inputs.velocity_times));
   return read_array(config, (name + kSummarySuffix).c_str(), {kAnySize}, {0, 1e30, "", false},
                     inputs.face_velocities_summary);
 }
 
-Result<void> read_first_boundary_record(const PararealConfig& config, const std::vector<int64_t>& shape,
-                                        const ValueRange& range, Inputs& inputs) {
+Result<void> read_first_boundary_record(const PararealConfig& config,
+                                        const std::vector<int64_t>& shape, const ValueRange& range,
+                                        Inputs& inputs) {
   std::span<const double> record;
   RETURN_IF_ERROR(read_array(config, kFirstBoundaryRecordName, shape, range, record));
   if (!inputs.is_series("boundary_temperature")) return {};

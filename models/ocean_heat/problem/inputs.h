@@ -113,7 +113,10 @@ struct Inputs {
   }
 
   size_t get_cell_count() const { return depths.size() * latitudes.size() * longitudes.size(); }
-  bool has_currents() const { return !eastward_velocity.empty() || !northward_velocity.empty() || is_series(kFaceVelocitiesName); }
+  bool has_currents() const {
+    return !eastward_velocity.empty() || !northward_velocity.empty() ||
+           is_series(kFaceVelocitiesName);
+  }
   // The generated currents have one record.
   size_t get_velocity_record_count() const;
   // Requires a velocity component. The result is valid until the next call.

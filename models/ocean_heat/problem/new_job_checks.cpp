@@ -52,7 +52,8 @@ Result<void> check_new_job_times(const PararealConfig& config, bool inherits_dat
     inputs.velocity_times = get_times(config, "northward_velocity_times");
   }
   if (inputs.velocity_times.empty()) {
-    inputs.velocity_times = inputs.face_velocities_summary = get_times(config, "face_velocities_times");
+    inputs.velocity_times = inputs.face_velocities_summary =
+        get_times(config, "face_velocities_times");
   }
   for (const int64_t step_index : {config.first_step_index, config.step_count}) {
     RETURN_IF_ERROR(check_record_coverage(parameters, inputs, step_index, /*is_new_job=*/true));

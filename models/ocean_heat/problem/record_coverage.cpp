@@ -35,8 +35,9 @@ Result<void> check_record_coverage(const Parameters& parameters, const Inputs& i
   const double time_s =
       clock.compute_forcing_offset_s() + static_cast<double>(step_index) * parameters.dt_s;
   const double year = clock.start_date.year + time_s / kYearDurationS;
-  const char* velocity_name = !inputs.face_velocities_summary.empty() ? kFaceVelocitiesName :
-      inputs.eastward_velocity.empty() ? "northward_velocity" : "eastward_velocity";
+  const char* velocity_name = !inputs.face_velocities_summary.empty() ? kFaceVelocitiesName
+                              : inputs.eastward_velocity.empty()      ? "northward_velocity"
+                                                                      : "eastward_velocity";
   for (const auto& [name, times] :
        {std::pair("surface_temperature", inputs.surface_temperature_times),
         std::pair("surface_heat_flux", inputs.surface_heat_flux_times),

@@ -1,4 +1,5 @@
-// Tells the service which steps read each record of a series, so that nodes can fetch it in advance.
+// Tells the service which steps read each record of a series, so that nodes can fetch it in
+// advance.
 #pragma once
 
 #include "ocean_heat/problem/inputs.h"

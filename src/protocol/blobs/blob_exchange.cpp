@@ -47,6 +47,7 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
   if (has_good_source) std::erase_if(candidates, has_bad_links);
   pb::Envelope request;
   request.mutable_blob_request()->set_digest(digest);
+  request.mutable_blob_request()->set_part_sequence_number(fetch->part_sequence_number.value_or(0));
   const size_t index = fetch->attempt_count / kAttemptCountPerSource % candidates.size();
   request_blob(*fetch, *candidates[index], std::move(request));
   return has_good_source || !can_recompute ? FetchState::kInProgress : FetchState::kExhausted;
@@ -100,8 +101,21 @@ void BlobExchange::forget_refusals(const Digest& digest) {
   }
 }
 
+void BlobExchange::set_part_sequence_number(const Digest& digest,
+                                            std::optional<uint64_t> sequence_number) {
+  if (Fetch* fetch = renew_fetch(digest, arrival_call_))
+    fetch->part_sequence_number = sequence_number;
+}
+
+// The order of the numbers keeps peers from waiting for each other.
+bool BlobExchange::may_wait_for_part(const pb::BlobRequest& request) const {
+  const auto entry = fetches_.find(request.digest());
+  return entry != fetches_.end() && entry->second.part_sequence_number != 0U &&
+         entry->second.part_sequence_number.value_or(0) < request.part_sequence_number();
+}
+
 void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
-  blobs_.touch(digest);
+  if (!blobs_.is_cached(digest)) blobs_.touch(digest);
   if (address == context_.runtime.get_config().address) return;
   last_send_time_ = context_.runtime.get_time();
   context_.runtime.get_environment().send_blob(address, digest);
@@ -155,6 +169,8 @@ void BlobExchange::handle_request(const pb::Envelope& message) {
     handle_relay_request(message);
   } else if (blobs_.contains(digest)) {
     send_blob(message.sender_address(), digest);
+  } else if (may_wait_for_part(message.blob_request())) {
+    relay_request_times_[{digest, "", message.sender_address()}] = context_.runtime.get_time();
   } else if (message.blob_request().must_regenerate()) {
     if (is_valid_run_id(message.run_id())) regeneration_handler_(message);
   } else if (!message.blob_request().is_search()) {
@@ -215,6 +231,9 @@ void BlobExchange::handle_missing(const pb::Envelope& message) {
   if (fetch == fetches_.end()) return;
   fetch->second.refusal_times[source_name] = context_.runtime.get_time();
   fetch->second.first_request_times.erase(source_name);
+  // The sources of a part are in order of preference, and a refusal must not skip any.
+  if (fetch->second.part_sequence_number > 0U && fetch->second.attempt_count > 0)
+    --fetch->second.attempt_count;
   blobs_.notify(fetch->first);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -41,6 +42,9 @@ class BlobExchange {
   void search_all_nodes(const Digest& digest, DeferredCall& call);
   // The next fetch also asks the sources that have recently lacked the blob.
   void forget_refusals(const Digest& digest);
+  // The number of PartSources, or 0 for none. Peers with higher numbers, and all while it is not
+  // known yet, get the blob when it arrives instead of a refusal.
+  void set_part_sequence_number(const Digest& digest, std::optional<uint64_t> sequence_number);
 
   void send_blob(const std::string& address, const Digest& digest);
   Instant get_last_send_time() const { return last_send_time_; }
@@ -64,6 +68,7 @@ class BlobExchange {
     std::map<std::string, Instant> refusal_times;
     Instant searched_at = kDistantPast;
     int search_count = 0;
+    std::optional<uint64_t> part_sequence_number = 0;
   };
 
   struct RelayKey {
@@ -77,6 +82,7 @@ class BlobExchange {
   Fetch* renew_fetch(const Digest& digest, DeferredCall& call);
   void request_blob(Fetch& fetch, const std::string& source_name, pb::Envelope request);
   void handle_request(const pb::Envelope& message);
+  bool may_wait_for_part(const pb::BlobRequest& request) const;
   void handle_relay_request(const pb::Envelope& message);
   // Ends the fetches, and forwards the relayed blobs, that have arrived.
   void handle_arrivals();

@@ -260,7 +260,7 @@ void BlobTable::handle_added(const Digest& digest) {
   const bool was_syncing = entry.durability == Durability::kSyncing;
   entry.durability = Durability::kVolatile;
   if (was_syncing || !entry.pinning_run_ids.empty() || is_unreadable(digest)) make_durable(digest);
-  touch(digest);
+  if (!is_cached(digest)) touch(digest);
   notify(digest);
 }
 
@@ -341,21 +341,30 @@ void BlobTable::touch_uploads() {
   });
 }
 
+bool BlobTable::remove_if_expired(const Digest& digest) {
+  const Entry& entry = blobs_.at(digest);
+  // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
+  if (context_.runtime.get_time() < entry.expiry_time || entry.durability == Durability::kSyncing ||
+      is_cached(digest)) {
+    return false;
+  }
+  CHECK(entry.pinning_run_ids.empty(), "pinned blob sha256={} has expired", format_hex(digest));
+  context_.runtime.get_environment().remove_blob(digest);
+  blobs_.erase(digest);
+  return true;
+}
+
+void BlobTable::remove_from_cache(const Digest& digest) {
+  cached_digests_.erase(digest);
+  if (unpinned_digests_.contains(digest) && !uploads_.contains(digest) && remove_if_expired(digest))
+    unpinned_digests_.erase(digest);
+}
+
 void BlobTable::remove_expired_blobs() {
   touch_uploads();
   retain_recovered_blobs();
   const Runtime& runtime = context_.runtime;
-  std::erase_if(unpinned_digests_, [&](const Digest& digest) {
-    const Entry& entry = blobs_.at(digest);
-    // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
-    if (runtime.get_time() < entry.expiry_time || entry.durability == Durability::kSyncing) {
-      return false;
-    }
-    CHECK(entry.pinning_run_ids.empty(), "pinned blob sha256={} has expired", format_hex(digest));
-    runtime.get_environment().remove_blob(digest);
-    blobs_.erase(digest);
-    return true;
-  });
+  std::erase_if(unpinned_digests_, std::bind_front(&BlobTable::remove_if_expired, this));
   std::erase_if(watchers_, [&](const auto& entry) {
     return runtime.has_elapsed(entry.second.renewed_at, kRequestLifetime);
   });

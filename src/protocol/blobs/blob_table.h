@@ -32,6 +32,11 @@ class BlobTable {
 
   // Keeps a blob, if present, for kUnusedBlobLifetime from now.
   void touch(const Digest& digest);
+  // Keeps a blob, once it is present, until `remove_from_cache`, which removes it at once unless
+  // something else keeps it.
+  void add_to_cache(const Digest& digest) { cached_digests_.insert(digest); }
+  void remove_from_cache(const Digest& digest);
+  bool is_cached(const Digest& digest) const { return cached_digests_.contains(digest); }
   // Keeps a blob, if present, as a client's upload: for kUploadLifetime from now, or until the
   // deletion of a run that consumes it after this call.
   void retain_upload(const Digest& digest);
@@ -112,6 +117,8 @@ class BlobTable {
                             uint64_t submission_id);
   void retain_recovered_blobs();
   void touch_uploads();
+  // Requires an unpinned blob. Returns whether it was removed.
+  bool remove_if_expired(const Digest& digest);
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
   void erase_unconfirmed_pin(const std::string& run_id, const Digest& digest);
@@ -122,6 +129,7 @@ class BlobTable {
   // An index, so that a sweep does not visit the stored results.
   std::set<Digest> unpinned_digests_;
   std::map<Digest, Upload> uploads_;
+  std::set<Digest> cached_digests_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
   std::map<std::string, std::set<Digest>> unconfirmed_pins_;  // By run ID.
   // By run ID and digest, for each pin that expires, including the suspended ones.

@@ -17,14 +17,16 @@ void add_manifest_blobs(const std::string& description, const pb::ManifestBlobs&
 std::vector<JobBlob> list_job_blobs(const pb::Job& job) {
   std::vector<JobBlob> blobs;
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
-    blobs.push_back({"model.inputs." + input.name(), input.blob(), !is_later_part(input.name())});
+    const bool is_part = is_later_part(input.name());
+    blobs.push_back({"model.inputs." + input.name(), input.blob(), !is_part, is_part});
   }
   add_manifest_blobs("model_bundle", job.problem().model().bundle().blobs(), blobs);
   const pb::ModelDescription& model = job.model_description();
   for (const pb::Blob& blob : model.field_values()) blobs.push_back({"model_description", blob});
   if (model.has_initial_state()) blobs.push_back({"model_description", model.initial_state()});
   for (const pb::ModelInput& part : job.input_parts())
-    blobs.push_back({"model.inputs." + part.name(), part.blob()});
+    blobs.push_back(
+        {.description = "model.inputs." + part.name(), .blob = part.blob(), .is_part = true});
   return blobs;
 }
 

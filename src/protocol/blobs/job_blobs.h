@@ -13,6 +13,7 @@ struct JobBlob {
   pb::Blob blob;
   // Every solving node fetches it before its first task. Other blobs are fetched on demand.
   bool is_prefetched = false;
+  bool is_part = false;  // Of an input. A solving node keeps it only in its PartCache.
 };
 
 // RecordSync messages identify a blob by its index in this list.

@@ -91,7 +91,7 @@ class Environment {
       const pb::ModelBundle& /*bundle*/, const std::function<void()>& /*handle_change*/) {
     return std::nullopt;
   }
-  // Here and in GangEnvironment, a job's inputs exclude the later parts of split inputs.
+  // Here and in GangEnvironment, a job's inputs exclude the parts that InputDemand asks for.
   //
   // A hint that tasks of `job` will follow. Its input blobs are in the store.
   virtual void prepare_model(const std::shared_ptr<const pb::Job>& job) = 0;

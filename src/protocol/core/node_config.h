@@ -29,6 +29,7 @@ struct NodeConfig {
   int solve_slot_count = 1;
   std::string cpu_class{};
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
+  int64_t input_cache_size_bytes = int64_t{1} << 30;
   // The get_model_id of each built-in model, and the name of each registered one.
   std::vector<std::string> models;
   std::vector<std::string> bundle_runtimes;  // Each get_bundle_runtime that the node accepts.

@@ -22,6 +22,9 @@ struct NodeStatistics {
   int64_t gang_failure_total = 0;
   int64_t takeover_total = 0;
   int64_t repaired_copy_total = 0;
+  int64_t input_cache_size_bytes = 0;
+  int64_t input_fetched_bytes_total = 0;
+  int64_t input_wait_total = 0;  // The parts that were missing when a worker read them.
 };
 
 }  // namespace parareal

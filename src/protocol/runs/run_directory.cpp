@@ -6,7 +6,9 @@
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/placement/model_versions.h"
+#include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
@@ -52,8 +54,13 @@ std::vector<std::string> get_live_holder_names(
   return names;
 }
 
-Run::Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange, std::string run_id)
-    : context_(context), blobs_(blobs), exchange_(exchange), run_id_(std::move(run_id)) {}
+Run::Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange,
+         const PartFetcher& parts, std::string run_id)
+    : context_(context),
+      blobs_(blobs),
+      exchange_(exchange),
+      parts_(parts),
+      run_id_(std::move(run_id)) {}
 
 const Run::SliceNodes& Run::get_slice_nodes(int slice_index) {
   const uint64_t version = context_.get_routing_version();
@@ -127,7 +134,9 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
     }
     return false;
   }
-  bool has_inputs = fetch_parts(kInputWaitTimeout, call);
+  bool has_inputs = std::ranges::none_of(list_awaited_parts(), [&](const auto& wait) {
+    return context_.runtime.has_elapsed(wait.awaited_at, kInputWaitTimeout);
+  });
   for (const JobBlob& entry : job_blobs_) {
     if (!entry.is_prefetched) continue;
     has_inputs &=
@@ -149,8 +158,8 @@ bool Run::prepare_bundle(DeferredCall& call) {
       });
   if (!missing_digests) return true;
   for (const Digest& digest : *missing_digests) {
-    part_request_times_.try_emplace(digest, context_.runtime.get_time());
-    fetch_part(digest, call);
+    needed_bundle_digests_.insert(digest);
+    fetch_bundle_blob(digest, call);
   }
   return false;
 }
@@ -158,7 +167,7 @@ bool Run::prepare_bundle(DeferredCall& call) {
 std::vector<JobBlob> Run::list_needed_blobs() const {
   std::vector<JobBlob> entries;
   std::ranges::copy_if(job_blobs_, std::back_inserter(entries), [&](const JobBlob& entry) {
-    return entry.is_prefetched || part_request_times_.contains(entry.blob.digest());
+    return entry.is_prefetched || needed_bundle_digests_.contains(entry.blob.digest());
   });
   return entries;
 }
@@ -171,40 +180,48 @@ bool Run::lacks_space_for_blob(const pb::Blob& blob) const {
 
 bool Run::lacks_space_for_input() const {
   return std::ranges::any_of(
-      list_needed_blobs(), [&](const JobBlob& entry) { return lacks_space_for_blob(entry.blob); });
+             list_needed_blobs(),
+             [&](const JobBlob& entry) { return lacks_space_for_blob(entry.blob); }) ||
+         std::ranges::any_of(list_awaited_parts(), [&](const auto& wait) {
+           return lacks_space_for_blob(wait.part.blob());
+         });
 }
 
-FetchState Run::fetch_part(const Digest& digest, DeferredCall& call) {
-  // A gang's members need a part at the same time, and ask different holders.
+std::vector<std::string> Run::list_job_blob_sources(const Digest& digest) const {
   std::vector<std::string> names = get_holder_names();
   sort_by_rendezvous_hash(names, context_.runtime.get_name() + digest, std::identity());
-  return exchange_.fetch(digest, names, call, /*can_recompute=*/false);
+  return names;
 }
 
-bool Run::fetch_parts(Intervals min_age, DeferredCall& call) {
-  bool has_parts = true;
-  for (const auto& [digest, requested_at] : part_request_times_) {
-    if (!context_.runtime.has_elapsed(requested_at, min_age) || blobs_.contains(digest)) continue;
-    fetch_part(digest, call);
-    has_parts = false;
-  }
-  return has_parts;
+FetchState Run::fetch_bundle_blob(const Digest& digest, DeferredCall& call) {
+  return exchange_.fetch(digest, list_job_blob_sources(digest), call, /*can_recompute=*/false);
 }
 
-void Run::report_unavailable_part(DeferredCall& call) {
-  if (part_request_times_.empty()) return;
-  const std::vector<std::string> names = get_holder_names();
+bool Run::has_job_blob(const Digest& digest) const {
+  return std::ranges::any_of(job_blobs_,
+                             [&](const JobBlob& entry) { return entry.blob.digest() == digest; });
+}
+
+void Run::report_unavailable_blob(DeferredCall& call) {
+  pb::RecordReport report;
   for (const JobBlob& entry : job_blobs_) {
-    const Digest& digest = entry.blob.digest();
-    if (!part_request_times_.contains(digest) || blobs_.contains(digest) ||
-        fetch_part(digest, call) != FetchState::kExhausted) {
-      continue;
+    if (needed_bundle_digests_.contains(entry.blob.digest()) &&
+        fetch_bundle_blob(entry.blob.digest(), call) == FetchState::kExhausted) {
+      report.set_awaited_input_name(entry.description);
     }
-    pb::Envelope message = make_envelope(0);
-    message.mutable_record_report()->set_awaited_input_name(entry.description);
-    for (const std::string& name : names) context_.messenger.send(name, message);
-    return;
   }
+  const std::vector waits = list_awaited_parts();
+  const auto wait = std::ranges::find_if(waits, &PartFetcher::AwaitedPart::is_unavailable);
+  for (const pb::ModelInput& input : get_problem().model().inputs()) {
+    if (wait == waits.end() || input.blob().digest() != wait->part.input_digest()) continue;
+    report.set_awaited_input_name("model.inputs." + input.name());
+    if (!has_job_blob(wait->part.blob().digest()))
+      report.set_awaited_part_digest(wait->part.blob().digest());
+  }
+  if (report.awaited_input_name().empty()) return;
+  pb::Envelope message = make_envelope(0);
+  *message.mutable_record_report() = report;
+  for (const std::string& name : get_holder_names()) context_.messenger.send(name, message);
 }
 
 void Run::merge_progress(const pb::RunProgress& progress) {
@@ -318,6 +335,7 @@ void Run::adopt_information(const pb::RunInformation& information) {
   }
   definition_ = std::make_shared<pb::RunDefinition>(information.definition());
   job_blobs_ = list_job_blobs(definition_->job());
+  problem_digest_ = compute_problem_digest(get_problem());
   merge_definition_hash(hash);
   progress_.set_definition_hash(hash);
   failed_call_count_ = 0;
@@ -342,7 +360,8 @@ RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange&
     : context_(context),
       blobs_(blobs),
       exchange_(exchange),
-      part_fetch_call_(context.runtime, [this] { fetch_requested_parts(); }) {
+      parts_(context, blobs, exchange, std::bind_front(&RunDirectory::locate_part_copies, this)),
+      unused_call_(context.runtime, [] {}) {
   context.messenger.set_run_handler(pb::Envelope::kRunQuery,
                                     std::bind_front(&RunDirectory::handle_query, this));
 }
@@ -350,7 +369,7 @@ RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange&
 std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
   context_.catalog.retain(run_id);
   std::shared_ptr<Run>& run = runs_[run_id];
-  if (!run) run = std::make_shared<Run>(context_, blobs_, exchange_, run_id);
+  if (!run) run = std::make_shared<Run>(context_, blobs_, exchange_, parts_, run_id);
   run->used_at_ = context_.runtime.get_time();
   return run;
 }
@@ -368,20 +387,17 @@ std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {
   return sizes_bytes;
 }
 
-void RunDirectory::request_part(const Digest& digest) {
-  const auto is_part = [&](const JobBlob& entry) { return entry.blob.digest() == digest; };
+std::vector<std::string> RunDirectory::locate_part_copies(const Digest& problem_digest,
+                                                          const Digest& digest) const {
   for (const auto& [run_id, run] : runs_) {
-    if (std::ranges::any_of(run->job_blobs_, is_part))
-      run->part_request_times_.try_emplace(digest, context_.runtime.get_time());
+    if (run->problem_digest_ == problem_digest && run.use_count() > 1 && run->has_job_blob(digest))
+      return run->list_job_blob_sources(digest);
   }
-  part_fetch_call_.request();
-}
-
-void RunDirectory::fetch_requested_parts() {
-  for (const auto& [run_id, run] : runs_) run->fetch_parts(Intervals{0}, part_fetch_call_);
+  return rank_part_nodes(context_.membership, digest);
 }
 
 void RunDirectory::maintain() {
+  std::set<Digest> problem_digests;
   std::erase_if(runs_, [&](const auto& entry) {
     Run& run = *entry.second;
     if (entry.second.use_count() > 1) {
@@ -393,11 +409,15 @@ void RunDirectory::maintain() {
     }
     context_.catalog.retain(run.run_id_);
     if (run.definition_) {
-      for (const JobBlob& job_blob : run.job_blobs_) blobs_.touch(job_blob.blob.digest());
-      run.report_unavailable_part(part_fetch_call_);
+      for (const JobBlob& job_blob : run.job_blobs_) {
+        if (!job_blob.is_part) blobs_.touch(job_blob.blob.digest());
+      }
+      run.report_unavailable_blob(unused_call_);
+      problem_digests.insert(run.problem_digest_);
     }
     return false;
   });
+  parts_.maintain([&](const Digest& digest) { return problem_digests.contains(digest); });
 }
 
 void RunDirectory::handle_query(const pb::Envelope& message) {

@@ -4,11 +4,13 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/blobs/blob_exchange.h"
 #include "protocol/blobs/job_blobs.h"
+#include "protocol/blobs/part_fetcher.h"
 
 namespace parareal {
 
@@ -30,7 +32,8 @@ std::vector<std::string> get_live_holder_names(
 
 class Run {
  public:
-  Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange, std::string run_id);
+  Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange,
+      const PartFetcher& parts, std::string run_id);
 
   const std::string& get_id() const { return run_id_; }
   // The next functions, up to should_bypass, need has_definition.
@@ -54,14 +57,19 @@ class Run {
 
   // Level-triggered, like BlobExchange::fetch. Returns whether the definition and the job's inputs
   // are here, and its bundle is unpacked. `source_name`, if not empty, is a node that probably has
-  // them. A later part of a split input counts only once a worker has waited for it in vain.
+  // them. A part of an input counts only once a worker has waited for it in vain.
   bool fetch_job(const std::string& source_name, DeferredCall& call);
   // Whether `blob` is missing here, has no transfer in progress, and exceeds the free disk space.
   bool lacks_space_for_blob(const pb::Blob& blob) const;
   // The same for any input that fetch_job requires. Needs has_definition.
   bool lacks_space_for_input() const;
-  // The blobs of the job that its tasks on this node have needed so far. Needs has_definition.
+  // The blobs of the job, except parts, that its tasks on this node have needed so far. Needs
+  // has_definition.
   std::vector<JobBlob> list_needed_blobs() const;
+  // The missing parts of inputs for which a worker on this node waits or has waited.
+  std::vector<PartFetcher::AwaitedPart> list_awaited_parts() const {
+    return parts_.list_awaited_parts(problem_digest_);
+  }
 
   const pb::RunProgress& get_progress() const { return progress_; }
   void merge_progress(const pb::RunProgress& progress);
@@ -96,11 +104,12 @@ class Run {
 
   const SliceNodes& get_slice_nodes(int slice_index);
   bool prepare_bundle(DeferredCall& call);
-  FetchState fetch_part(const Digest& digest, DeferredCall& call);
-  // Returns whether every part that was requested at least `min_age` ago is here.
-  bool fetch_parts(Intervals min_age, DeferredCall& call);
-  // Tells the live holders of a requested part that none of them can supply.
-  void report_unavailable_part(DeferredCall& call);
+  // In an order that differs between nodes.
+  std::vector<std::string> list_job_blob_sources(const Digest& digest) const;
+  FetchState fetch_bundle_blob(const Digest& digest, DeferredCall& call);
+  bool has_job_blob(const Digest& digest) const;
+  // Tells the live holders of a needed blob that no node can supply.
+  void report_unavailable_blob(DeferredCall& call);
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
@@ -111,17 +120,19 @@ class Run {
   NodeContext& context_;
   const BlobTable& blobs_;
   BlobExchange& exchange_;
+  const PartFetcher& parts_;
   std::string run_id_;
   std::shared_ptr<pb::RunDefinition> definition_;
   std::vector<JobBlob> job_blobs_;  // Of `definition_`.
+  Digest problem_digest_;           // Likewise.
   pb::RunProgress progress_;
   // For the time until the catalog has the run.
   google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;
   std::vector<Callback> definition_waiters_;
   std::vector<Callback> progress_waiters_;
   std::string source_name_;
-  std::map<Digest, Instant> part_request_times_;  // Of the first request by a worker.
-  std::map<int, SliceNodes> slice_nodes_;         // By slice index.
+  std::map<int, SliceNodes> slice_nodes_;  // By slice index.
+  std::set<Digest> needed_bundle_digests_;
   uint64_t owner_routing_version_ = 0;
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;
@@ -149,21 +160,22 @@ class RunDirectory {
   // Of the cached runs, in bytes, by run ID.
   std::map<std::string, int64_t> get_state_sizes() const;
 
-  // Fetches a later part of a split input from its run's holders, and keeps it with the run.
-  void request_part(const Digest& digest);
+  PartFetcher& get_part_fetcher() { return parts_; }
   // Keeps the inputs of the cached runs, and forgets unused runs.
   void maintain();
 
  private:
-  void fetch_requested_parts();
+  std::vector<std::string> locate_part_copies(const Digest& problem_digest,
+                                              const Digest& digest) const;
   void handle_query(const pb::Envelope& message);
 
   NodeContext& context_;
   BlobTable& blobs_;
   BlobExchange& exchange_;
+  PartFetcher parts_;
   std::map<std::string, std::shared_ptr<Run>> runs_;
   RecordReader record_reader_;
-  DeferredCall part_fetch_call_;
+  DeferredCall unused_call_;  // `maintain` polls instead.
 };
 
 }  // namespace parareal

@@ -49,6 +49,8 @@ bool BlobRecomputation::advance(const pb::CopyRequest& request, bool is_repair) 
 bool BlobRecomputation::is_input_unavailable() {
   const pb::RunSummary* summary = context_.catalog.find(run_->get_id());
   if (!summary) return false;
+  if (std::ranges::any_of(run_->list_awaited_parts(), &PartFetcher::AwaitedPart::is_unavailable))
+    return true;
   const auto names = get_live_holder_names(context_.membership, summary->holders());
   return std::ranges::any_of(run_->list_needed_blobs(), [&](const JobBlob& entry) {
     return exchange_.fetch(entry.blob.digest(), names, advance_call_, /*can_recompute=*/false) ==

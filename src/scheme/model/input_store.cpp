@@ -131,6 +131,11 @@ bool InputStore::declare_record_steps(const std::string& name, const int64_t* fi
   return true;
 }
 
+bool InputStore::has_record_steps() const {
+  return std::ranges::any_of(
+      entries_, [](const auto& entry) { return !entry.second.first_step_indexes.empty(); });
+}
+
 void InputStore::start_solve(std::optional<StepRange> steps) {
   const std::lock_guard lock(mutex_);
   is_solving_ = true;

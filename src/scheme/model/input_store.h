@@ -60,6 +60,7 @@ class InputStore {
   Result<void> finish_call();
   // Announces the first parts that a solve of `steps` needs, and limits the later announcements.
   void expect_steps(StepRange steps);
+  bool has_record_steps() const;
   // Describes the first read of a record outside its declared steps, or is empty.
   const std::string& get_undeclared_read() const { return undeclared_read_; }
 

@@ -264,15 +264,15 @@ void collect_field(void* host, const PararealField* field) {
 
 }  // namespace
 
-Result<void> visit_model_config(const pb::Problem& problem,
-                                const InputValues& inputs,
+Result<void> visit_model_config(const pb::Problem& problem, const InputValues& inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
   RETURN_IF_ERROR(validate_problem(problem));
   ParameterReader reader("model", problem.model().parameters());
   InputStore input_store;
   ConfigHost host{reader, input_store, {}, {}, problem, {}};
   RETURN_IF_ERROR(add_inputs(problem, inputs.arrays, /*has_reader=*/false, host));
-  RETURN_IF_ERROR(input_store.open_inputs(problem, make_memory_reader(inputs.arrays), inputs.read_part));
+  RETURN_IF_ERROR(
+      input_store.open_inputs(problem, make_memory_reader(inputs.arrays), inputs.read_part));
   Result<void> status = visit(make_config(host, problem));
   RETURN_IF_ERROR(input_store.finish_call());
   RETURN_IF_ERROR(reader.get_first_error());
@@ -286,15 +286,16 @@ ModelInstance::~ModelInstance() {
   if (is_created_ && model_.destroy != nullptr) model_.destroy(instance_);
 }
 
-Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
-    const PararealModel& model, const pb::Problem& problem,
-    const InputValues& inputs) {
+Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel& model,
+                                                             const pb::Problem& problem,
+                                                             const InputValues& inputs) {
   return create(model, problem, inputs, nullptr);
 }
 
-Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
-    const PararealModel& model, const pb::Problem& problem,
-    const InputValues& inputs, InputReader reader) {
+Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel& model,
+                                                             const pb::Problem& problem,
+                                                             const InputValues& inputs,
+                                                             InputReader reader) {
   RETURN_IF_ERROR(validate_problem(problem));
   RETURN_IF_ERROR(validate_model(model, problem));
   std::unique_ptr<ModelInstance> instance(new ModelInstance(model, problem));

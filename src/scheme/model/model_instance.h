@@ -33,22 +33,22 @@ struct CoarseEstimate {
 
 // Calls `visit` with the config that the model's `create` would receive. Fails if `visit` fails or
 // reads an invalid value.
-Result<void> visit_model_config(const pb::Problem& problem,
-                                const InputValues& inputs,
+Result<void> visit_model_config(const pb::Problem& problem, const InputValues& inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit);
 
 class ModelInstance {
  public:
   // The values of `inputs.arrays` must outlive the instance.
   // Fails with kInvalidArgument if the model refuses the job or does not read one of its keys.
-  static Result<std::unique_ptr<ModelInstance>> create(
-      const PararealModel& model, const pb::Problem& problem,
-      const InputValues& inputs);
+  static Result<std::unique_ptr<ModelInstance>> create(const PararealModel& model,
+                                                       const pb::Problem& problem,
+                                                       const InputValues& inputs);
   // As above, but those are needed only during the call, and `reader` serves read_input. It also
   // supplies each input whose span is empty, if the model asks for it.
-  static Result<std::unique_ptr<ModelInstance>> create(
-      const PararealModel& model, const pb::Problem& problem,
-      const InputValues& inputs, InputReader reader);
+  static Result<std::unique_ptr<ModelInstance>> create(const PararealModel& model,
+                                                       const pb::Problem& problem,
+                                                       const InputValues& inputs,
+                                                       InputReader reader);
   ~ModelInstance();
   ModelInstance(const ModelInstance&) = delete;
   ModelInstance& operator=(const ModelInstance&) = delete;
@@ -66,6 +66,7 @@ class ModelInstance {
 
   // The next solves cover `steps`, in ascending order. It affects only which parts are prefetched.
   void expect_steps(StepRange steps) { input_store_.expect_steps(steps); }
+  bool has_record_steps() const { return input_store_.has_record_steps(); }
   const std::string& get_undeclared_read() const { return input_store_.get_undeclared_read(); }
 
   // Includes the accuracy levels.
@@ -94,7 +95,8 @@ class ModelInstance {
 
   // Whatever was computed from the calls since the last check, their failures included, counts only
   // if this succeeds. It fails after a fault, which is any failure or non-finite output of a
-  // plug-in except PARAREAL_REJECTED or a failed read of an input, and if the plug-in's files have changed.
+  // plug-in except PARAREAL_REJECTED or a failed read of an input, and if the plug-in's files have
+  // changed.
   Result<void> check_results();
   // Whether a plug-in's process has ended, so that all calls fail.
   bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }

@@ -43,7 +43,8 @@ Result<void> SeriesReader::read_range(int64_t first_value_index, std::span<doubl
   for (size_t index = find_blob_index(first_value_index); !values.empty(); ++index) {
     const size_t blob_value_count = first_value_indexes_[index + 1] - first_value_indexes_[index];
     const size_t offset = std::max<int64_t>(first_value_index - first_value_indexes_[index], 0);
-    const std::span<double> range = values.first(std::min(values.size(), blob_value_count - offset));
+    const std::span<double> range =
+        values.first(std::min(values.size(), blob_value_count - offset));
     values = values.subspan(range.size());
     next_blob_index_ = index + 1;
     if (loaded_blob_index_ != index) {

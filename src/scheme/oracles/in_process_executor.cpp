@@ -254,8 +254,7 @@ class Executor final : private TaskSource {
 }  // namespace
 
 Result<InProcessRun> run_in_process(const PararealModel& model, const pb::Problem& problem,
-                                    const InputValues& inputs,
-                                    const InProcessOptions& options) {
+                                    const InputValues& inputs, const InProcessOptions& options) {
   RETURN_IF_ERROR(validate_problem(problem));
   const auto failure = find_sample_failure(problem, TaskSolver(model, problem, inputs));
   RETURN_IF_ERROR(failure);

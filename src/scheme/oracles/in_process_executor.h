@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "scheme/model/input_store.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {

@@ -183,9 +183,9 @@ Result<ThreadGangOutput> solve_tiles_on_threads(const PararealTiling& tiling,
 }
 
 Result<ThreadGangOutput> execute_task_on_threads(
-    const PararealModel& model, const pb::Problem& problem,
-    const InputValues& model_inputs, const pb::Task& task,
-    std::span<const double> state, const std::vector<PararealTile>& tiles, const GangHints& hints) {
+    const PararealModel& model, const pb::Problem& problem, const InputValues& model_inputs,
+    const pb::Task& task, std::span<const double> state, const std::vector<PararealTile>& tiles,
+    const GangHints& hints) {
   const auto first_instance = ModelInstance::create(model, problem, model_inputs);
   RETURN_IF_ERROR(first_instance);
   const auto solve_tile = [&](TileGang& gang, std::span<double> tile_state) -> Result<double> {

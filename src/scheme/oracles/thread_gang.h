@@ -42,9 +42,8 @@ Result<ThreadGangOutput> solve_tiles_on_threads(const PararealTiling& tiling,
 // Solves `task` from `state`, with one new instance of `model` per tile. `problem` is complete, and
 // `model_inputs` is as for ModelInstance::create.
 Result<ThreadGangOutput> execute_task_on_threads(
-    const PararealModel& model, const pb::Problem& problem,
-    const InputValues& model_inputs, const pb::Task& task,
-    std::span<const double> state, const std::vector<PararealTile>& tiles,
+    const PararealModel& model, const pb::Problem& problem, const InputValues& model_inputs,
+    const pb::Task& task, std::span<const double> state, const std::vector<PararealTile>& tiles,
     const GangHints& hints = {});
 
 }  // namespace parareal

@@ -57,7 +57,9 @@ inline bool has_own_bundle(const pb::Problem& problem) {
 // substitute for an invalid record of a split input, and so fails all later solves too.
 inline bool keeps_solve_errors(const pb::Problem& problem) {
   return has_proved_model(problem) &&
-         std::ranges::any_of(problem.model().inputs(), [](const pb::ModelInput& input) { return input.is_series() || is_later_part(input.name()); });
+         std::ranges::any_of(problem.model().inputs(), [](const pb::ModelInput& input) {
+           return input.is_series() || is_later_part(input.name());
+         });
 }
 
 bool has_model_name(const std::string& model_id, const std::string& name);

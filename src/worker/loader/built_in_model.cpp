@@ -20,7 +20,8 @@ bool is_time_input(std::string_view name) { return name.ends_with("_times"); }
 // The first record of boundary_temperature determines the open edges.
 bool may_affect_currents(std::string_view name) {
   if (name.starts_with("boundary_temperature"))
-    return !is_later_part(name) && !is_time_input(name) && !name.ends_with(ocean_heat::kSummarySuffix);
+    return !is_later_part(name) && !is_time_input(name) &&
+           !name.ends_with(ocean_heat::kSummarySuffix);
   return !name.starts_with("surface_");
 }
 
@@ -32,9 +33,10 @@ Result<void> visit_selected_inputs(
     const std::function<Result<void>(const PararealConfig&)>& visit_config) {
   pb::Problem selection = problem;
   selection.mutable_model()->clear_inputs();
-  const bool has_boundary_series = std::ranges::any_of(problem.model().inputs(), [](const pb::ModelInput& input) {
-    return input.is_series() && input.name() == "boundary_temperature";
-  });
+  const bool has_boundary_series =
+      std::ranges::any_of(problem.model().inputs(), [](const pb::ModelInput& input) {
+        return input.is_series() && input.name() == "boundary_temperature";
+      });
   std::vector<std::span<const double>> arrays;
   for (int index = 0; index < problem.model().inputs_size(); ++index) {
     const pb::ModelInput& input = problem.model().inputs(index);

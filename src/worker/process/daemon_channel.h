@@ -15,7 +15,8 @@ class DaemonChannel {
  public:
   bool read_request(pb::WorkerRequest& request);
   bool write_response(const pb::WorkerResponse& response) const;
-  // Call these two only while serving a request. The second waits until the node has the awaited part.
+  // Call these two only while serving a request. The second waits until the node has the awaited
+  // part.
   Result<void> announce_demand(const pb::InputDemand& demand) const;
   Result<pb::WorkerInput> request_input(const pb::InputDemand& demand);
 

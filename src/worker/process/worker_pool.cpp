@@ -67,7 +67,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker, is_member});
-  serve_inputs(*worker);
+  serve_inputs(*worker, problem);
   send_first_request(**worker);
   (*worker)->send_creation_request(
       make_creation_request(store_, problem, *inputs),
@@ -93,15 +93,18 @@ void WorkerPool::end_idle_workers(const pb::Problem& problem) {
   }
 }
 
-void WorkerPool::serve_inputs(const std::shared_ptr<WorkerProcess>& worker) {
+void WorkerPool::serve_inputs(const std::shared_ptr<WorkerProcess>& worker,
+                              const pb::Problem& problem) {
   std::erase_if(served_workers_, [](const auto& served_worker) { return served_worker.expired(); });
   served_workers_.push_back(worker);
-  worker->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
+  worker->set_input_requester(
+      std::bind_front(&WorkerPool::request_input, this, compute_problem_digest(problem)));
 }
 
-void WorkerPool::request_input(const pb::InputDemand& demand) {
-  if (const BlobHandle blob = store_.find(demand.awaited_part().blob().digest())) provide_input(blob);
-  fetch_input_(demand);
+void WorkerPool::request_input(const Digest& problem_digest, const pb::InputDemand& demand) {
+  if (const BlobHandle blob = store_.find(demand.awaited_part().blob().digest()))
+    provide_input(blob);
+  fetch_input_(problem_digest, demand);
 }
 
 void WorkerPool::cancel_preparations(const pb::Problem& problem) {

@@ -57,13 +57,12 @@ class WorkerPool {
   // Ends only those that are still creating their model.
   void cancel_preparations(const pb::Problem& problem);
 
+  using InputFetcher = std::function<void(const Digest& problem_digest, const pb::InputDemand&)>;
   // `fetch_input` gets each demand of a worker, and an awaited part that the store lacks again once
   // per heartbeat interval.
-  void set_input_fetcher(std::function<void(const pb::InputDemand&)> fetch_input) {
-    fetch_input_ = std::move(fetch_input);
-  }
+  void set_input_fetcher(InputFetcher fetch_input) { fetch_input_ = std::move(fetch_input); }
   // Answers the demands of `worker`, which need not be in the pool.
-  void serve_inputs(const std::shared_ptr<WorkerProcess>& worker);
+  void serve_inputs(const std::shared_ptr<WorkerProcess>& worker, const pb::Problem& problem);
   // Resumes the workers that wait for `blob`.
   void provide_input(const BlobHandle& blob);
 
@@ -79,7 +78,7 @@ class WorkerPool {
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
   };
 
-  void request_input(const pb::InputDemand& demand);
+  void request_input(const Digest& problem_digest, const pb::InputDemand& demand);
   void evict_workers();
 
   const BlobStore& store_;
@@ -87,7 +86,7 @@ class WorkerPool {
   boost::asio::steady_timer idle_timer_;
   std::list<Entry> entries_;  // The idle ones are ordered from least to most recently used.
   std::vector<std::weak_ptr<WorkerProcess>> served_workers_;
-  std::function<void(const pb::InputDemand&)> fetch_input_ = [](const pb::InputDemand&) {};
+  InputFetcher fetch_input_ = [](const Digest&, const pb::InputDemand&) {};
   WorkerPoolStatistics statistics_;
 };
 
