@@ -112,6 +112,7 @@ double estimate_saved_bytes(const pb::Problem& problem) {
 // The links serve the runs in the order in which they would otherwise end.
 void apply_storage_bandwidth(std::vector<RunForecast>& forecasts) {
   std::vector<RunForecast*> runs;
+  runs.reserve(forecasts.size());
   for (RunForecast& forecast : forecasts) runs.push_back(&forecast);
   std::ranges::stable_sort(runs, {}, &RunForecast::remaining_s);
   double transfer_s = 0;
