@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <queue>
 #include <tuple>
 
 #include "protocol/gangs/member_speeds.h"
@@ -188,11 +189,11 @@ void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_
   });
 
   if (missing_count == 0 || !runtime.has_elapsed(exhausted_at_, kTickPeriod)) return;
-  std::vector<std::string> names = list_candidates(size, /*must_avoid_failures=*/true);
+  std::vector<std::string> names =
+      list_candidates(size, missing_count, /*must_avoid_failures=*/true);
   if (names.empty() && members_.empty() && !avoidances_.empty())
-    names = list_candidates(size, /*must_avoid_failures=*/false);
+    names = list_candidates(size, missing_count, /*must_avoid_failures=*/false);
   if (names.size() < missing_count) exhausted_at_ = runtime.get_time();
-  names.resize(std::min(names.size(), missing_count));
   for (const std::string& name : names) recruit_member(name);
 }
 
@@ -213,35 +214,39 @@ bool GangRecruiter::has_broken_link(const pb::Member& node) const {
   });
 }
 
-// One name for each slot that seems free of gangs, best first.
-std::vector<std::string> GangRecruiter::list_candidates(int size, bool must_avoid_failures) const {
+// One name for each of the best `max_count` slots that seem free of gangs, best first.
+std::vector<std::string> GangRecruiter::list_candidates(int size, size_t max_count,
+                                                        bool must_avoid_failures) const {
   const pb::Member& self = context_.membership.get_self();
   const pb::SlotDemand* own_demand = ledger_.find(key_);
   // Gangs that recruit at the same time prefer different nodes.
   const uint64_t seed = compute_hash(key_.run_id) + key_.end_index;
-  std::vector<std::tuple<double, bool, int, bool, uint64_t, std::string>> slots;
+  using Rank = std::tuple<double, bool, int, bool, uint64_t, std::string_view>;
+  std::vector<std::pair<Rank, const pb::Member*>> nodes;
   for (const pb::Member* node : ledger_.list_free_nodes(own_demand)) {
-    const std::string& name = node->name();
-    const int free_count = ledger_.count_free_slots(*node, own_demand);
-    if (is_avoided(name, must_avoid_failures) || !is_usable(name, size) ||
-        context_.late_nodes.contains(name) || has_broken_link(*node)) {
-      continue;
-    }
     // Tiles are weighted by speed, but a single member sets the pace. Steps of 20% hide noise.
-    const double ratio = loads_.get_sample(*node).solve_time_ratio();
-    const double speed_rank = size == 1 && ratio > 1 ? std::floor(5 * (ratio - 1)) : 0;
-    const int slot_limit = ledger_.get_slot_limit(key_.run_id, compute_short_hash(name));
-    for (int count = std::ranges::count(members_, name, &Member::node_name);
-         count < std::min({free_count, size, slot_limit}); ++count) {
-      slots.emplace_back(speed_rank, node != &self, -free_count,
-                         node->process().failure_domain() != self.process().failure_domain(),
-                         compute_hash(name, seed), name);
-    }
+    const double ratio = size == 1 ? loads_.get_sample(*node).solve_time_ratio() : 1;
+    nodes.emplace_back(Rank(ratio > 1 ? std::floor(5 * (ratio - 1)) : 0, node != &self,
+                            -ledger_.count_free_slots(*node, own_demand),
+                            node->process().failure_domain() != self.process().failure_domain(),
+                            compute_hash(node->name(), seed), node->name()),
+                       node);
   }
-  std::ranges::sort(slots);
+  // Each refusal causes a call, so only the nodes that are needed are ordered and checked.
+  std::priority_queue queue(std::greater<>(), std::move(nodes));
   std::vector<std::string> names;
-  names.reserve(slots.size());
-  for (auto& slot : slots) names.push_back(std::get<std::string>(std::move(slot)));
+  for (; !queue.empty() && names.size() < max_count; queue.pop()) {
+    const pb::Member& node = *queue.top().second;
+    const std::string& name = node.name();
+    if (is_avoided(name, must_avoid_failures)) continue;
+    const uint32_t node_hash = compute_short_hash(name);
+    const int64_t count = std::min({ledger_.count_free_slots(node, own_demand), size,
+                                    ledger_.get_slot_limit(key_.run_id, node_hash)}) -
+                          std::ranges::count(members_, name, &Member::node_name);
+    if (count > 0 && is_usable(name, size) && !context_.late_nodes.contains(name) &&
+        !has_broken_link(node))
+      names.resize(std::min(names.size() + count, max_count), name);
+  }
   return names;
 }
 

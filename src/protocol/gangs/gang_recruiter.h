@@ -84,7 +84,8 @@ class GangRecruiter {
   bool is_avoided(const std::string& node_name, bool must_avoid_failures) const;
   bool has_broken_link(const pb::Member& node) const;
   std::vector<const Member*> rank_members(int size) const;
-  std::vector<std::string> list_candidates(int size, bool must_avoid_failures) const;
+  std::vector<std::string> list_candidates(int size, size_t max_count,
+                                           bool must_avoid_failures) const;
   void recruit_member(const std::string& node_name);
   void release_members(const std::function<bool(const Member&)>& predicate);
   void record_refusal(const std::string& node_name);

@@ -60,22 +60,49 @@ std::vector<bool> select_placed_members(const Membership& membership, const Memb
   return is_placed;
 }
 
+std::vector<std::string> rank_members(const Membership& membership, Members members,
+                                      std::string_view key,
+                                      const std::set<std::string>& excluded_domains) {
+  std::vector<std::string> names;
+  sort_by_rendezvous_hash(members, key,
+                          [](const pb::Member* member) -> const auto& { return member->name(); });
+  for (const pb::Member* member : members) {
+    if (!excluded_domains.contains(member->process().failure_domain()) &&
+        membership.is_eligible(member->name())) {
+      names.push_back(member->name());
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 Members order_ring(Members roster) {
-  std::map<std::string, Members> members_by_domain;
+  struct Entry {
+    double position;
+    uint64_t domain_hash;
+    std::string_view domain;
+    const pb::Member* member;
+  };
+  std::vector<Entry> entries;
+  entries.reserve(roster.size());
   for (const pb::Member* member : roster) {
-    members_by_domain[member->process().failure_domain()].push_back(member);
+    const std::string& domain = member->process().failure_domain();
+    entries.push_back({0, compute_hash(domain), domain, member});
   }
-  std::map<std::tuple<double, uint64_t, std::string>, const pb::Member*> members_by_position;
-  for (const auto& [domain, members] : members_by_domain) {
-    for (size_t index = 0; index < members.size(); ++index) {
-      members_by_position[{(index + 0.5) / members.size(), compute_hash(domain), domain}] =
-          members[index];
-    }
+  const auto get_domain = [](const Entry& entry) {
+    return std::tie(entry.domain_hash, entry.domain);
+  };
+  std::ranges::stable_sort(entries, {}, get_domain);
+  for (size_t begin_index = 0, end_index = 0; end_index < entries.size(); begin_index = end_index) {
+    while (end_index < entries.size() &&
+           get_domain(entries[end_index]) == get_domain(entries[begin_index]))
+      ++end_index;
+    for (size_t index = begin_index; index < end_index; ++index)
+      entries[index].position = (index - begin_index + 0.5) / (end_index - begin_index);
   }
-  roster.clear();
-  for (const auto& [position, member] : members_by_position) roster.push_back(member);
+  std::ranges::stable_sort(entries, {}, &Entry::position);
+  std::ranges::transform(entries, roster.begin(), &Entry::member);
   return roster;
 }
 
@@ -214,24 +241,12 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains) {
-  std::vector<std::string> names;
-  Members members = membership.get_nodes();
-  sort_by_rendezvous_hash(members, key,
-                          [](const pb::Member* member) -> const auto& { return member->name(); });
-  for (const pb::Member* member : members) {
-    if (!excluded_domains.contains(member->process().failure_domain()) &&
-        membership.is_eligible(member->name())) {
-      names.push_back(member->name());
-    }
-  }
-  return names;
+  return rank_members(membership, membership.get_nodes(), key, excluded_domains);
 }
 
 std::vector<std::string> rank_storage_nodes(const Membership& membership, std::string_view key,
                                             const std::set<std::string>& excluded_domains) {
-  std::vector<std::string> names = rank_eligible_nodes(membership, key, excluded_domains);
-  std::erase_if(names, [&](const auto& name) { return is_compute_node(*membership.find(name)); });
-  return names;
+  return rank_members(membership, membership.get_roster(), key, excluded_domains);
 }
 
 pb::NodeReference make_reference(const pb::Member& member) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <queue>
 
 #include "protocol/core/task_properties.h"
@@ -99,6 +100,15 @@ double compute_first_slot_claim(const SlotRequest& request) {
 std::vector<int> divide_among_runs(std::span<const SlotRequest> requests,
                                    std::span<const double> shares, int slot_count) {
   std::vector<int> counts(requests.size());
+  // At most `slot_count` claims exceed 1 / slots_per_share or are for a first slot, so all of those
+  // win. Granting most of them at once makes the time independent of `slot_count`.
+  const double slots_per_share = std::max<int64_t>(slot_count - std::ssize(requests), 0) /
+                                 std::max(std::reduce(shares.begin(), shares.end()), 1.0);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    counts[index] = static_cast<int>(std::max(
+        0.0, std::min<double>(shares[index] * slots_per_share, requests[index].max_count)));
+    slot_count -= counts[index];
+  }
   apportion_slots(requests, slot_count, counts, [&](int index) {
     const bool is_held = counts[index] < requests[index].held_count;
     if (counts[index] == 0) return std::pair(true, compute_first_slot_claim(requests[index]));
