@@ -103,7 +103,7 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
   last.unload_model();
 
   const StepSelection& selection = (*output)->get_steps();
-  std::vector<netcdf::CertifiedSlice> slices;
+  std::vector<CertifiedSlice> slices;
   for (SavedResult& result : chain->results) {
     const StepSelection steps = &result == &last ? selection : selection.select_in_earlier_run();
     RETURN_IF_ERROR(write_run(result, steps, static_cast<int>(slices.size()), **output));

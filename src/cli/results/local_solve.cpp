@@ -109,7 +109,7 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
   const double inherited_bound = job.job.inherited_error_bound();
   double own_bound = 0;
   double total_bound = inherited_bound;
-  for (const netcdf::CertifiedSlice& slice : certify_slices(job.job, run.certificates, problem)) {
+  for (const CertifiedSlice& slice : certify_slices(job.job, run.certificates, problem)) {
     nlohmann::json& entry = status["slices"].emplace_back(format_certificate(slice.certificate));
     entry["error_bound"] = slice.error_bound;
     if (inherited_bound > 0) entry["own_error_bound"] = slice.certificate.error_bound();

@@ -7,10 +7,10 @@
 #include <cmath>
 #include <sstream>
 
+#include "result/job_result.h"
+
 namespace parareal::cli {
 namespace {
-
-using netcdf::Series;
 
 std::vector<std::string> split_text(const std::string& text, char separator) {
   std::vector<std::string> parts;
@@ -43,12 +43,9 @@ void NetcdfSelection::add_options(Command& command) {
 Result<std::vector<Series>> NetcdfSelection::list_series(const pb::Problem& problem,
                                                          bool has_step_selection) const {
   std::vector<Series> available;
-  if (!has_step_selection) {
-    if (problem.output_request().has_means()) available.push_back(Series::kMeans);
-    if (problem.output_request().has_snapshots()) available.push_back(Series::kSnapshots);
-  }
+  if (!has_step_selection) available = list_default_series(problem);
   if (series_name.empty() && !available.empty()) return available;
-  available.push_back(Series::kStates);
+  if (std::ranges::count(available, Series::kStates) == 0) available.push_back(Series::kStates);
   std::vector<std::string_view> names;
   for (const Series series : available) {
     names.push_back(get_series_name(series));

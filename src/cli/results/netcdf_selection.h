@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/support/command_line.h"
-#include "netcdf/output/result_writer.h"
+#include "result/result_writer.h"
 #include "scheme/output/region.h"
 
 namespace parareal::cli {
@@ -23,12 +23,12 @@ struct NetcdfSelection {
   }
 
   // One for each file: by default, those of the job's [output] table, or else the states.
-  Result<std::vector<netcdf::Series>> list_series(const pb::Problem& problem,
-                                                  bool has_step_selection) const;
+  Result<std::vector<Series>> list_series(const pb::Problem& problem,
+                                          bool has_step_selection) const;
   Result<RegionRanges> parse_region() const;
   std::vector<std::string> list_variable_names() const;
 };
 
-std::string_view get_series_name(netcdf::Series series);
+std::string_view get_series_name(Series series);
 
 }  // namespace parareal::cli

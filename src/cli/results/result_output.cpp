@@ -5,24 +5,17 @@
 #include <algorithm>
 #include <limits>
 
+#include "cli/results/zarr_directory.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/temporary_paths.h"
 #include "common/limits.h"
-#include "job/job_json.h"
-#include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Snapshots beside means get their own file, because cdo reads only one time axis.
-fs::path get_second_path(fs::path path) {
-  const std::string extension = path.extension();
-  return path.replace_extension(".snapshots" + extension);
-}
 
 Result<void> check_not_input(const LoadedJob& job, const fs::path& path) {
   for (const fs::path& input_path : job.input_paths) {
@@ -64,7 +57,7 @@ std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selec
     for (int index = 0; index < slice_count; ++index)
       steps.push_back(run_selection.list_steps(problem, index));
   };
-  for (const netcdf::EarlierRun& run : source.earlier_runs)
+  for (const EarlierRun& run : source.earlier_runs)
     add_run(selection.select_in_earlier_run(), run.problem, run.slice_count);
   add_run(selection, source.job.get_problem(), source.slice_count);
   return steps;
@@ -72,21 +65,8 @@ std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selec
 
 }  // namespace
 
-std::vector<netcdf::CertifiedSlice> certify_slices(const pb::Job& job,
-                                                   std::span<const pb::Certificate> certificates,
-                                                   const pb::Problem& target_problem) {
-  const std::vector<double> bounds =
-      compute_total_error_bounds(job.problem(), job.inherited_error_bound(), certificates);
-  std::vector<netcdf::CertifiedSlice> slices(certificates.size());
-  for (int index = 0; index < std::ssize(slices); ++index) {
-    slices[index] = {certificates[index], get_end_step_index(job.problem(), index),
-                     convert_error_bound(bounds[index], job.problem(), target_problem)};
-  }
-  return slices;
-}
-
 void OutputOptions::add_options(Command& command) {
-  command.add_option("--output", netcdf_path, "Write this CF NetCDF file")
+  command.add_option("--output", netcdf_path, "Write this CF NetCDF file, or Zarr for NAME.zarr")
       .add_option("--raw", raw_directory, "Write one float64 file per state into this directory")
       .add_option("--restart", restart_path,
                   "Write the last state as this NetCDF file, which continue_from.path takes")
@@ -127,7 +107,7 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   std::unique_ptr<ResultOutput> output(new ResultOutput(options));
   output->state_count_ = options.steps.count_steps(problem, source.slice_count);
   output->slice_count_ = source.slice_count;
-  for (const netcdf::EarlierRun& run : source.earlier_runs) {
+  for (const EarlierRun& run : source.earlier_runs) {
     RETURN_IF_ERROR(options.steps.validate(run.problem));
     output->state_count_ +=
         options.steps.select_in_earlier_run().count_steps(run.problem, run.slice_count);
@@ -156,7 +136,7 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
   PreparedState state{record.slice_index, record.step_index, std::move(record.digest), {}};
   if (restart_file_ && record.step_index == restart_state_.step_index)
     state.restart_values = record.values;
-  if (const auto file = netcdf_files_.find(netcdf::Series::kStates); file != netcdf_files_.end()) {
+  if (const auto file = netcdf_files_.find(Series::kStates); file != netcdf_files_.end()) {
     state.netcdf_record =
         file->second.prepare_record(make_snapshot(record.step_index, std::move(record.values)));
   }
@@ -165,7 +145,7 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
 
 Result<void> ResultOutput::append(const PreparedState& state) {
   RETURN_IF_ERROR(check_interrupt());
-  if (const auto file = netcdf_files_.find(netcdf::Series::kStates); file != netcdf_files_.end()) {
+  if (const auto file = netcdf_files_.find(Series::kStates); file != netcdf_files_.end()) {
     RETURN_IF_ERROR(file->second.writer->append_record(state.netcdf_record));
   }
   progress_->update("states", ++appended_count_, state_count_);
@@ -186,8 +166,8 @@ Result<void> ResultOutput::append(const PreparedState& state) {
 Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostics) {
   RETURN_IF_ERROR(check_interrupt());
   for (OutputRecord& record : assembler_->add_slice(diagnostics)) {
-    const auto entry = netcdf_files_.find(record.period.is_mean ? netcdf::Series::kMeans
-                                                                : netcdf::Series::kSnapshots);
+    const auto entry =
+        netcdf_files_.find(record.period.is_mean ? Series::kMeans : Series::kSnapshots);
     if (entry == netcdf_files_.end()) continue;
     const SeriesFile& file = entry->second;
     RETURN_IF_ERROR(file.writer->append_record(file.prepare_record(std::move(record))));
@@ -196,7 +176,7 @@ Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostic
   return {};
 }
 
-Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSlice> slices) {
+Result<nlohmann::json> ResultOutput::finish(std::span<const CertifiedSlice> slices) {
   CHECK(appended_count_ == state_count_, "appended_count={} but state_count={}", appended_count_,
         state_count_);
   progress_.reset();
@@ -218,7 +198,7 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
   if (!slices.empty()) {
     if (needs_states()) slices = slices.first(last_slice_index_ + 1);
     summary_["error_bound"] =
-        std::ranges::max(slices, {}, &netcdf::CertifiedSlice::error_bound).error_bound;
+        std::ranges::max(slices, {}, &CertifiedSlice::error_bound).error_bound;
   }
   return summary_;
 }
@@ -240,7 +220,10 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
 
 Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
   const pb::Problem& problem = source.job.get_problem();
-  const pb::Job& job = source.job.job;
+  // A shell completes the name of a directory with a slash.
+  if (const fs::path path = options_.netcdf_path;
+      !path.has_filename() && is_zarr_path(path.parent_path()))
+    options_.netcdf_path = path.parent_path();
   RETURN_IF_ERROR(options_.protect_inputs(source.job));
   const auto series_list =
       options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
@@ -251,35 +234,26 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
     print_warnings(other_path.string(),
                    {"this file is not part of the new result, and was not replaced"});
   }
-  for (const netcdf::Series series : *series_list) {
+  for (const Series series : *series_list) {
     Result<std::vector<ModelField>> fields = describe_checked_fields(source.job, *source.model);
     RETURN_IF_ERROR(fields);
+    Result<ResultDescription> description = describe_result(
+        source.job.job, source.run_id, series, *std::move(fields), source.model->step_duration_s);
+    RETURN_IF_ERROR(description);
+    description->is_partial = source.is_partial;
+    description->earlier_runs = source.earlier_runs;
+    description->unverified_label = source.unverified_label;
+    description->is_in_process = source.is_in_process;
     const fs::path path = options_.netcdf_path;
-    Result<SeriesFile> file = SeriesFile::create(
-        netcdf_files_.empty() ? path : get_second_path(path),
-        {.problem = problem,
-         .fields = *std::move(fields),
-         .step_duration_s = source.model->step_duration_s,
-         .title = job.name(),
-         .job_json = format_job(job).dump(),
-         .run_id = source.run_id,
-         .is_partial = source.is_partial,
-         .series = series,
-         .earlier_runs = source.earlier_runs,
-         .unverified_label = source.unverified_label,
-         .predecessor_run_id = job.predecessor_run_id(),
-         .inherited_error_bound = job.has_inherited_error_bound()
-                                      ? std::optional(job.inherited_error_bound())
-                                      : std::nullopt,
-         .is_in_process = source.is_in_process,
-         .input_report = {job.input_report().begin(), job.input_report().end()}},
-        options_.netcdf_selection);
+    Result<SeriesFile> file =
+        SeriesFile::create(netcdf_files_.empty() ? path : get_second_path(path),
+                           *std::move(description), options_.netcdf_selection);
     RETURN_IF_ERROR(file);
     netcdf_files_.emplace(series, *std::move(file));
   }
-  if (netcdf_files_.contains(netcdf::Series::kStates)) return {};
+  if (netcdf_files_.contains(Series::kStates)) return {};
   std::vector<pb::Problem> problems(source.earlier_runs.size() + 1, problem);
-  std::ranges::transform(source.earlier_runs, problems.begin(), &netcdf::EarlierRun::problem);
+  std::ranges::transform(source.earlier_runs, problems.begin(), &EarlierRun::problem);
   assembler_.emplace(std::move(problems));
   return {};
 }
@@ -304,7 +278,7 @@ Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
                       source.slice_count, source.run_id);
   }
   restart_state_ = {source.job.job, source.run_id, steps_by_slice.back().back()};
-  if (!raw_directory_ && !netcdf_files_.contains(netcdf::Series::kStates)) {
+  if (!raw_directory_ && !netcdf_files_.contains(Series::kStates)) {
     options_.steps = {restart_state_.step_index, std::nullopt};
     state_count_ = 1;
   }
@@ -312,11 +286,11 @@ Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
   return restart_file_->get_status();
 }
 
-Result<void> ResultOutput::finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices) {
+Result<void> ResultOutput::finish_netcdf_files(std::span<const CertifiedSlice> slices) {
   for (const auto& [series, file] : netcdf_files_) {
     RETURN_IF_ERROR(file.writer->finish(slices));
     summary_["output"] = options_.netcdf_path;
-    if (series == netcdf::Series::kStates) continue;
+    if (series == Series::kStates) continue;
     summary_[get_series_name(series)] = {{"output", file.path},
                                          {"record_count", file.writer->get_record_count()},
                                          {"error_bound", file.writer->get_max_error_bound()}};

@@ -14,7 +14,7 @@
 #include "cli/results/step_selection.h"
 #include "cli/support/command_line.h"
 #include "cli/support/progress_bars.h"
-#include "netcdf/output/result_writer.h"
+#include "result/job_result.h"
 #include "scheme/output/chain_assembler.h"
 
 namespace parareal::cli {
@@ -48,7 +48,7 @@ struct PreparedState {
   int slice_index;
   int64_t step_index;
   Digest digest;
-  netcdf::Record netcdf_record;
+  PreparedRecord netcdf_record;
   std::vector<double> restart_values{};  // Empty unless the restart file has this state.
 };
 
@@ -58,16 +58,11 @@ struct ResultSource {
   std::string run_id;             // Empty unless a cluster computed the result.
   int slice_count;                // Of the slices that are available.
   bool is_partial = false;
-  std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
-  // As in netcdf::ResultDescription.
+  std::vector<EarlierRun> earlier_runs{};  // Those to write before it.
+  // As in ResultDescription.
   std::string unverified_label{};
   bool is_in_process = false;
 };
-
-// Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.
-std::vector<netcdf::CertifiedSlice> certify_slices(const pb::Job& job,
-                                                   std::span<const pb::Certificate> certificates,
-                                                   const pb::Problem& target_problem);
 
 // Nothing appears at the destinations before `finish`.
 class ResultOutput {
@@ -89,7 +84,7 @@ class ResultOutput {
   Result<void> append_diagnostics(std::span<const double> diagnostics);
 
   // `slices` are the available ones; an exact solve needs none. Returns a summary.
-  Result<nlohmann::json> finish(std::span<const netcdf::CertifiedSlice> slices);
+  Result<nlohmann::json> finish(std::span<const CertifiedSlice> slices);
 
  private:
   explicit ResultOutput(OutputOptions options) : options_(std::move(options)) {}
@@ -97,14 +92,14 @@ class ResultOutput {
   Result<void> open_raw_directory(const ResultSource& source);
   Result<void> open_netcdf_files(const ResultSource& source);
   Result<void> open_restart_file(const ResultSource& source);
-  Result<void> finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices);
+  Result<void> finish_netcdf_files(std::span<const CertifiedSlice> slices);
   std::string get_file_name(int slice_index, int64_t step_index) const;
 
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
   std::unique_ptr<netcdf::OutputFile> restart_file_;
   RestartState restart_state_{};
-  std::map<netcdf::Series, SeriesFile> netcdf_files_;
+  std::map<Series, SeriesFile> netcdf_files_;
   std::optional<ChainAssembler> assembler_;
   int slice_count_ = 0;
   int assembled_count_ = 0;

@@ -15,15 +15,15 @@ using nlohmann::json;
 constexpr int kMaxSolverCount = 256;  // Of all runs together, unless there are more runs.
 
 struct RunDescription {
-  netcdf::EarlierRun run;
+  EarlierRun run;
   json layout;  // What all runs of one file must share, by a name for messages.
 };
 
-json describe_series(const pb::Problem& problem, std::span<const netcdf::Series> series_list) {
+json describe_series(const pb::Problem& problem, std::span<const Series> series_list) {
   const json request = format_output_request(problem.output_request());
   json layout = json::object();
-  for (const netcdf::Series series : series_list) {
-    if (series == netcdf::Series::kStates) continue;
+  for (const Series series : series_list) {
+    if (series == Series::kStates) continue;
     const std::string name(get_series_name(series));
     layout["output." + name] = request.value(name, "");
     for (const pb::OutputBox& box : problem.output_plan().boxes()) {
@@ -33,8 +33,7 @@ json describe_series(const pb::Problem& problem, std::span<const netcdf::Series>
   return layout;
 }
 
-Result<RunDescription> describe_run(SavedResult& result,
-                                    std::span<const netcdf::Series> series_list,
+Result<RunDescription> describe_run(SavedResult& result, std::span<const Series> series_list,
                                     const OutputOptions& options) {
   const pb::Problem& problem = result.get_job().get_problem();
   RunDescription description{
@@ -136,15 +135,15 @@ Result<std::vector<SavedResult>> open_results(const RemoteRun& run, const ChainO
   return results;
 }
 
-Result<std::vector<netcdf::EarlierRun>> describe_earlier_runs(std::span<SavedResult> results,
-                                                              const OutputOptions& options) {
-  if (results.size() == 1) return std::vector<netcdf::EarlierRun>();
+Result<std::vector<EarlierRun>> describe_earlier_runs(std::span<SavedResult> results,
+                                                      const OutputOptions& options) {
+  if (results.size() == 1) return std::vector<EarlierRun>();
   const auto series_list = options.netcdf_selection.list_series(
       results.back().get_job().get_problem(), !options.steps.is_default());
   RETURN_IF_ERROR(series_list);
   Result<RunDescription> later = describe_run(results.back(), *series_list, options);
   RETURN_IF_ERROR(later);
-  std::vector<netcdf::EarlierRun> runs(results.size() - 1);
+  std::vector<EarlierRun> runs(results.size() - 1);
   for (size_t index = runs.size(); index-- > 0;) {
     Result<RunDescription> earlier = describe_run(results[index], *series_list, options);
     RETURN_IF_ERROR(earlier);

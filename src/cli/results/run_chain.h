@@ -18,8 +18,8 @@ struct ChainOptions {
 };
 
 struct RunChain {
-  std::vector<SavedResult> results;              // In time order. None has a loaded model.
-  std::vector<netcdf::EarlierRun> earlier_runs;  // Describes all of them but the last.
+  std::vector<SavedResult> results;      // In time order. None has a loaded model.
+  std::vector<EarlierRun> earlier_runs;  // Describes all of them but the last.
   // What cannot be verified in a NetCDF file of these runs. Usually empty.
   std::string unverified_label;
 };

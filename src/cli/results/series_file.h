@@ -1,4 +1,4 @@
-// One NetCDF file of a result, cropped to the selected region.
+// One NetCDF file or Zarr data set of a result, cropped to the selected region.
 #pragma once
 
 #include <filesystem>
@@ -10,16 +10,15 @@
 namespace parareal::cli {
 
 struct SeriesFile {
-  // `description` has the fields of the whole state.
-  static Result<SeriesFile> create(const std::filesystem::path& path,
-                                   netcdf::ResultDescription description,
+  // `description` is a result of describe_result.
+  static Result<SeriesFile> create(const std::filesystem::path& path, ResultDescription description,
                                    const NetcdfSelection& selection);
 
   // `record` holds a whole state or, in a series of [output], the job's region. Thread-safe.
-  netcdf::Record prepare_record(OutputRecord record) const;
+  PreparedRecord prepare_record(OutputRecord record) const;
 
   std::filesystem::path path;
-  std::unique_ptr<netcdf::ResultWriter> writer;
+  std::unique_ptr<ResultWriter> writer;
   std::vector<RegionSegment> segments;  // Of a record; empty selects all of it.
 };
 

@@ -26,16 +26,23 @@ struct PathList {
 PathList* path_list = nullptr;
 pid_t owner_process_id = 0;
 
-void remove_files(int directory) {
+// Also removes its content. Async-signal-safe.
+void remove_directory(int parent, const char* name) {
+  const int directory = openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  if (directory < 0) return;
   alignas(dirent64) std::array<char, 4096> entries{};
   ssize_t size_bytes = 0;
   while ((size_bytes = getdents64(directory, entries.data(), entries.size())) > 0) {
     for (ssize_t offset = 0; offset < size_bytes;) {
       const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + offset);
-      unlinkat(directory, entry->d_name, 0);
+      const std::string_view entry_name = entry->d_name;
+      if (entry_name != "." && entry_name != ".." && unlinkat(directory, entry->d_name, 0) != 0)
+        remove_directory(directory, entry->d_name);
       offset += entry->d_reclen;
     }
   }
+  close(directory);
+  unlinkat(parent, name, AT_REMOVEDIR);
 }
 
 void remove_path(std::string_view path) {
@@ -48,11 +55,7 @@ void remove_path(std::string_view path) {
   // After this rename, a writer that still runs cannot commit a directory that lacks files.
   std::ranges::copy(kTemporarySuffix, new_path.begin() + path.size());
   if (std::rename(old_path.data(), new_path.data()) != 0) return;
-  const int directory = open(new_path.data(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-  if (directory < 0) return;
-  remove_files(directory);
-  close(directory);
-  rmdir(new_path.data());
+  remove_directory(AT_FDCWD, new_path.data());
 }
 
 }  // namespace

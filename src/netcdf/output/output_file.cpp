@@ -141,14 +141,6 @@ void OutputFile::set_text_attributes(int variable, TextAttributes attributes) {
   }
 }
 
-void OutputFile::set_float_attribute(int variable, const char* name, double value) {
-  set_array_attribute(variable, name, std::span(&value, 1));
-}
-
-void OutputFile::set_integer_attribute(int variable, const char* name, int64_t value) {
-  set_array_attribute(variable, name, std::span(&value, 1));
-}
-
 void OutputFile::set_array_attribute(int variable, const char* name,
                                      std::span<const double> values) {
   call_library(name, [&] {

@@ -5,64 +5,44 @@
 #include <filesystem>
 #include <functional>
 #include <future>
-#include <initializer_list>
 #include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "common/file.h"
-#include "common/result.h"
+#include "result/array_file.h"
 
 namespace parareal::netcdf {
 
-inline constexpr int kGlobalAttributes = -1;  // In place of a variable ID.
-inline constexpr size_t kUnlimitedLength = 0;
-
-enum class ValueType { kFloat64, kInt64, kInt8, kFloat32 };
-
-// Empty values are not written.
-using TextAttributes = std::initializer_list<std::pair<const char*, std::string>>;
-
-// Keeps the first failure, after which the other functions do nothing.
-class OutputFile {
+class OutputFile final : public ArrayFile {
  public:
   // Calls `register_temporary_path`, unless it is empty, before it creates that file.
   OutputFile(std::filesystem::path path,
              const std::function<void(const std::filesystem::path&)>& register_temporary_path);
-  OutputFile(const OutputFile&) = delete;
-  OutputFile& operator=(const OutputFile&) = delete;
   // Removes the file unless `commit` succeeded.
-  ~OutputFile();
+  ~OutputFile() override;
 
-  const Result<void>& get_status() const { return status_; }
+  const Result<void>& get_status() const override { return status_; }
 
-  // Returns the dimension `name`, and defines it on first use.
-  int define_dimension(const std::string& name, size_t length);
+  int define_dimension(const std::string& name, size_t length) override;
   int define_variable(const std::string& name, ValueType type, const std::vector<int>& dimensions,
-                      TextAttributes attributes);
-  // Makes each record of a variable one chunk that is written without an extra copy.
-  void define_record_storage(int variable, std::span<const int64_t> record_shape);
-  // Shuffle and deflate, which every NetCDF-4 reader supports.
-  void enable_compression(int variable);
-  // Converts `value` to the variable's type.
-  void set_fill_value(int variable, double value);
-  void set_text_attributes(int variable, TextAttributes attributes);
-  void set_float_attribute(int variable, const char* name, double value);
-  void set_integer_attribute(int variable, const char* name, int64_t value);
-  void set_array_attribute(int variable, const char* name, std::span<const double> values);
-  void set_array_attribute(int variable, const char* name, std::span<const int64_t> values);
-  void set_array_attribute(int variable, const char* name, std::span<const std::string> values);
+                      TextAttributes attributes) override;
+  void define_record_storage(int variable, std::span<const int64_t> record_shape) override;
+  void enable_compression(int variable) override;
+  void set_fill_value(int variable, double value) override;
+  void set_text_attributes(int variable, TextAttributes attributes) override;
+  void set_array_attribute(int variable, const char* name, std::span<const double> values) override;
+  void set_array_attribute(int variable, const char* name,
+                           std::span<const int64_t> values) override;
+  void set_array_attribute(int variable, const char* name,
+                           std::span<const std::string> values) override;
 
-  // Converts `values` to the variable's type.
-  void write_values(int variable, std::span<const double> values);
+  void write_values(int variable, std::span<const double> values) override;
   void write_record(int variable, size_t record_index, std::span<const int64_t> record_shape,
-                    std::span<const double> values);
+                    std::span<const double> values) override;
 
-  // Closes and fsyncs the file.
-  Result<void> close_file();
-  // Gives the file its name. Requires a successful `close_file`.
-  Result<void> commit();
+  Result<void> close_file() override;
+  Result<void> commit() override;
 
  private:
   template <typename Call>

@@ -1,4 +1,4 @@
-#include "netcdf/output/result_writer.h"
+#include "result/result_writer.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "netcdf/file/dataset.h"
+#include "netcdf/output/output_file.h"
 #include "netcdf/testing/test_file.h"
 
 namespace parareal::netcdf {
@@ -33,9 +34,14 @@ class ResultWriterTest : public TemporaryDirectoryTest {
     }
   }
 
+  Result<std::unique_ptr<ResultWriter>> create_writer(
+      const std::filesystem::path& file_path) const {
+    return ResultWriter::create(std::make_unique<OutputFile>(file_path, nullptr), description);
+  }
+
   // The state at step s is {s, 0, 1}.
   Result<void> write_steps(const std::vector<int>& step_indexes) {
-    const auto writer = ResultWriter::create(path, description);
+    const auto writer = create_writer(path);
     RETURN_IF_ERROR(writer);
     for (const int step_index : step_indexes) {
       RETURN_IF_ERROR((*writer)->append_record(
@@ -140,9 +146,8 @@ TEST_F(ResultWriterTest, ReplacesTheTargetOfASymbolicLink) {
 }
 
 TEST_F(ResultWriterTest, RefusesAnUnusablePath) {
-  EXPECT_THAT(ResultWriter::create(directory, description).error().message,
-              HasSubstr("not a regular file"));
-  EXPECT_THAT(ResultWriter::create(directory / "absent/result.nc", description).error().message,
+  EXPECT_THAT(create_writer(directory).error().message, HasSubstr("not a regular file"));
+  EXPECT_THAT(create_writer(directory / "absent/result.nc").error().message,
               HasSubstr("No such file"));
 }
 

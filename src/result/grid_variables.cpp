@@ -1,8 +1,8 @@
-#include "netcdf/output/grid_variables.h"
+#include "result/grid_variables.h"
 
 #include <algorithm>
 
-namespace parareal::netcdf {
+namespace parareal {
 namespace {
 
 // The CF axis of a coordinate, by its standard name.
@@ -22,7 +22,7 @@ std::string find_bounds_name(std::span<const ModelField> fields,
 
 }  // namespace
 
-std::vector<int> define_dimensions(OutputFile& file, const ModelField& field) {
+std::vector<int> define_dimensions(ArrayFile& file, const ModelField& field) {
   std::vector<int> dimensions(field.shape.size());
   std::ranges::transform(
       field.dimension_names, field.shape, dimensions.begin(),
@@ -30,7 +30,7 @@ std::vector<int> define_dimensions(OutputFile& file, const ModelField& field) {
   return dimensions;
 }
 
-int define_field(OutputFile& file, const ModelField& field, ValueType type,
+int define_field(ArrayFile& file, const ModelField& field, ValueType type,
                  const std::vector<int>& dimensions) {
   std::string long_name = field.name;
   std::ranges::replace(long_name, '_', ' ');
@@ -39,7 +39,7 @@ int define_field(OutputFile& file, const ModelField& field, ValueType type,
       {{"standard_name", field.standard_name}, {"long_name", long_name}, {"units", field.units}});
 }
 
-void write_grid_variables(OutputFile& file, std::span<const ModelField> fields) {
+void write_grid_variables(ArrayFile& file, std::span<const ModelField> fields) {
   for (const ModelField& field : fields) {
     if (field.role == PARAREAL_FIELD_STATE || field.role == PARAREAL_FIELD_INTEGRAL ||
         field.role == PARAREAL_FIELD_START_TIME) {
@@ -64,4 +64,4 @@ void write_grid_variables(OutputFile& file, std::span<const ModelField> fields) 
   }
 }
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

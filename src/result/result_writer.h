@@ -1,9 +1,7 @@
-// Writes a trajectory as CF NetCDF, one state at a time, in memory that does not grow with it.
+// Writes a trajectory as a CF data set, one state at a time, in memory that does not grow with it.
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,11 +9,12 @@
 #include <vector>
 
 #include "common/result.h"
+#include "result/array_file.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/output/record_assembler.h"
 #include "scheme/scheme.pb.h"
 
-namespace parareal::netcdf {
+namespace parareal {
 
 // Means and snapshots are those of the job's [output] table, which also sets their encoding.
 enum class Series { kStates, kMeans, kSnapshots };
@@ -64,7 +63,7 @@ struct RecordSummary {
 };
 
 // A state or a mean as the file stores it.
-struct Record {
+struct PreparedRecord {
   RecordSummary summary;
   std::vector<double> values;  // With the fill value where the mask is 0.
   std::vector<double> integrals;
@@ -72,25 +71,21 @@ struct Record {
 
 class ResultWriter {
  public:
-  using PathCallback = std::function<void(const std::filesystem::path&)>;
-
-  // The file has a temporary name until `commit_file` succeeds, and is removed if the writer is
-  // destroyed before that, so `path` never holds a truncated result. That name is passed to
-  // `register_temporary_path` before the file exists.
-  static Result<std::unique_ptr<ResultWriter>> create(
-      const std::filesystem::path& path, ResultDescription description,
-      const PathCallback& register_temporary_path = {});
+  static Result<std::unique_ptr<ResultWriter>> create(std::unique_ptr<ArrayFile> file,
+                                                      ResultDescription description);
   ~ResultWriter();
 
   // Thread-safe, also beside `append_record`.
-  Record prepare_record(OutputRecord source) const;
+  PreparedRecord prepare_record(OutputRecord source) const;
   // Any steps may be written, in ascending order.
-  Result<void> append_record(const Record& record);
+  Result<void> append_record(const PreparedRecord& record);
+  // As append_record, for a record whose `values` the file has already.
+  Result<void> append_stored_record(const PreparedRecord& record);
 
   // Writes the certificates and fsyncs the file. `slices` are in time
   // order and include the slice of every appended step; an exact solve needs none.
   Result<void> finish(std::span<const CertifiedSlice> slices);
-  // Renames the file to `path`. Requires a successful `finish`.
+  // Gives the file its name. Requires a successful `finish`.
   Result<void> commit_file();
 
   int64_t get_record_count() const;
@@ -104,4 +99,4 @@ class ResultWriter {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

@@ -1,22 +1,21 @@
-#include "netcdf/output/field_names.h"
-
-#include <netcdf.h>
+#include "result/field_names.h"
 
 #include <algorithm>
 #include <cctype>
 #include <set>
 
-namespace parareal::netcdf {
+namespace parareal {
 namespace {
 
 using Names = std::set<std::string>;
 
+constexpr size_t kMaxNameSizeBytes = 256;  // NC_MAX_NAME.
 // Leaves room for suffixes.
 constexpr size_t kTruncatedNameSizeBytes = 128;
 
 // A name has no slash, control character or trailing space, and starts with no punctuation but "_".
 std::string replace_invalid_characters(std::string name) {
-  const bool is_truncated = name.size() > NC_MAX_NAME;
+  const bool is_truncated = name.size() > kMaxNameSizeBytes;
   if (is_truncated) name.resize(kTruncatedNameSizeBytes);
   const auto is_invalid = [&](unsigned char byte) {
     return byte == '/' || std::iscntrl(byte) != 0 || (is_truncated && byte >= 0x80);
@@ -93,4 +92,4 @@ std::map<std::string, std::string> escape_field_names(ResultDescription& descrip
   return model_names;
 }
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

@@ -1,4 +1,4 @@
-#include "netcdf/output/result_metadata.h"
+#include "result/result_metadata.h"
 
 #include <fmt/ranges.h>
 
@@ -8,7 +8,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 
-namespace parareal::netcdf {
+namespace parareal {
 namespace {
 
 constexpr int64_t kFormatVersion = 2;
@@ -16,7 +16,7 @@ constexpr int64_t kFormatVersion = 2;
 // Writes one value per slice. It is an attribute, because cdo and xarray cannot merge files along
 // time if another dimension differs between them.
 template <typename Value, typename Getter>
-void write_column(OutputFile& file, const char* name, std::span<const CertifiedSlice> slices,
+void write_column(ArrayFile& file, const char* name, std::span<const CertifiedSlice> slices,
                   Getter get_value) {
   std::vector<Value> values(slices.size());
   std::ranges::transform(slices, values.begin(), get_value);
@@ -49,7 +49,7 @@ std::string get_norm_units(const ResultDescription& description) {
   return description.problem.state_variables().empty() ? description.fields.front().units : "";
 }
 
-void write_provenance(OutputFile& file, const ResultDescription& description) {
+void write_provenance(ArrayFile& file, const ResultDescription& description) {
   const pb::Problem& problem = description.problem;
   const std::string title = description.title.empty() ? problem.model().name() : description.title;
   int64_t step_count = problem.step_count();
@@ -94,7 +94,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
   }
 }
 
-void write_certificates(OutputFile& file, const ResultDescription& description,
+void write_certificates(ArrayFile& file, const ResultDescription& description,
                         std::span<const CertifiedSlice> slices) {
   if (description.is_serial()) return;
   file.set_integer_attribute(kGlobalAttributes, "accepted_count", std::ssize(slices));
@@ -118,4 +118,4 @@ void write_certificates(OutputFile& file, const ResultDescription& description,
                             [](Row row) { return format_hex(row.certificate.output().digest()); });
 }
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

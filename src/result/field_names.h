@@ -4,13 +4,13 @@
 #include <map>
 #include <string>
 
-#include "netcdf/output/result_writer.h"
+#include "result/result_writer.h"
 
-namespace parareal::netcdf {
+namespace parareal {
 
 // Replaces each name that NetCDF refuses, or that the file already has with another meaning.
 // Invalid characters become '_', and a used name gets '_' appended. Returns the model's name of
 // each state variable, by its new name.
 std::map<std::string, std::string> escape_field_names(ResultDescription& description);
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

@@ -1,27 +1,25 @@
-#include "netcdf/output/result_writer.h"
+#include "result/result_writer.h"
 
 #include <fmt/ranges.h>
-#include <netcdf.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <numeric>
 
-#include "netcdf/output/field_names.h"
-#include "netcdf/output/grid_variables.h"
-#include "netcdf/output/output_file.h"
-#include "netcdf/output/result_metadata.h"
+#include "result/field_names.h"
+#include "result/grid_variables.h"
+#include "result/result_metadata.h"
 #include "scheme/output/interval.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
 
-namespace parareal::netcdf {
+namespace parareal {
 namespace {
 
-constexpr double kFillValue = NC_FILL_DOUBLE;
-static_assert(kFillValue == NC_FILL_FLOAT);
+constexpr double kFillValue = 9.9692099683868690e+36;  // NC_FILL_DOUBLE and NC_FILL_FLOAT.
+static_assert(kFillValue == static_cast<float>(kFillValue));
 
 double round_up(double nearest) { return std::nextafter(nearest, HUGE_VAL); }
 
@@ -109,9 +107,8 @@ struct ResultWriter::State {
     double weight_magnitude_sum = 0;
   };
 
-  State(const std::filesystem::path& path, ResultDescription result_description,
-        const PathCallback& register_temporary_path)
-      : description(std::move(result_description)), file(path, register_temporary_path) {}
+  State(std::unique_ptr<ArrayFile> array_file, ResultDescription result_description)
+      : description(std::move(result_description)), file(std::move(array_file)) {}
 
   bool is_output_series() const { return description.series != Series::kStates; }
   bool is_float32() const {
@@ -129,40 +126,40 @@ struct ResultWriter::State {
   }
 
   void define_time_axis() {
-    time_dimension = file.define_dimension("time", kUnlimitedLength);
-    time_variable = file.define_variable("time", ValueType::kFloat64, {time_dimension}, {});
+    time_dimension = file->define_dimension("time", kUnlimitedLength);
+    time_variable = file->define_variable("time", ValueType::kFloat64, {time_dimension}, {});
     if (description.step_duration_s > 0) {
       const ModelField* start_time = find_field(PARAREAL_FIELD_START_TIME);
       const bool has_start_time = start_time != nullptr && !start_time->values.empty();
       if (has_start_time) start_time_s = start_time->values.front();
-      file.set_text_attributes(
+      file->set_text_attributes(
           time_variable,
           {{"axis", "T"},
            {"standard_name", "time"},
            {"units", has_start_time ? start_time->units : "seconds since 0001-01-01 00:00:00"},
            {"calendar", "noleap"}});
     } else {
-      file.set_text_attributes(time_variable, {{"long_name", "step index"}, {"units", "1"}});
+      file->set_text_attributes(time_variable, {{"long_name", "step index"}, {"units", "1"}});
     }
     if (description.series != Series::kMeans) return;
-    file.set_text_attributes(time_variable, {{"bounds", "time_bounds"}});
+    file->set_text_attributes(time_variable, {{"bounds", "time_bounds"}});
     time_bounds_variable =
-        file.define_variable("time_bounds", ValueType::kFloat64,
-                             {time_dimension, file.define_dimension("bound", 2)}, {});
+        file->define_variable("time_bounds", ValueType::kFloat64,
+                              {time_dimension, file->define_dimension("bound", 2)}, {});
   }
 
   int define_state_variable(const ModelField& field) {
-    std::vector<int> dimensions = define_dimensions(file, field);
+    std::vector<int> dimensions = define_dimensions(*file, field);
     dimensions.insert(dimensions.begin(), time_dimension);
     const int variable = define_field(
-        file, field, is_float32() ? ValueType::kFloat32 : ValueType::kFloat64, dimensions);
-    file.define_record_storage(variable, field.shape);
+        *file, field, is_float32() ? ValueType::kFloat32 : ValueType::kFloat64, dimensions);
+    file->define_record_storage(variable, field.shape);
     if (is_output_series() && description.problem.output_request().is_compressed()) {
-      file.enable_compression(variable);
+      file->enable_compression(variable);
     }
-    file.set_fill_value(variable, kFillValue);
+    file->set_fill_value(variable, kFillValue);
     const ModelField* area = find_field(PARAREAL_FIELD_CELL_AREA);
-    file.set_text_attributes(
+    file->set_text_attributes(
         variable,
         {{"ancillary_variables", has_variable_bounds() ? get_bound_name(field) : "error_bound"},
          {"cell_measures", area ? "area: " + area->name : ""},
@@ -171,7 +168,7 @@ struct ResultWriter::State {
   }
 
   int define_bound_variable(const ModelField& field) {
-    return file.define_variable(
+    return file->define_variable(
         get_bound_name(field), ValueType::kFloat64, {time_dimension},
         {{"long_name", "bound on the difference from the serial fine solve"},
          {"units", field.units}});
@@ -184,31 +181,31 @@ struct ResultWriter::State {
                            is_selected(field) ? define_state_variable(field) : -1,
                            get_variable_scale(description.problem, model_names.at(field.name))});
       if (StateVariable& added = variables.back(); is_selected(field) && has_variable_bounds()) {
-        file.set_float_attribute(added.variable, "error_scale", added.scale);
+        file->set_float_attribute(added.variable, "error_scale", added.scale);
         added.bound_variable = define_bound_variable(field);
       }
       value_count += field.count_values();
     }
-    step_variable = file.define_variable("step", ValueType::kInt64, {time_dimension},
-                                         {{"long_name", "fine steps since the start"}});
-    error_bound_variable = file.define_variable(
+    step_variable = file->define_variable("step", ValueType::kInt64, {time_dimension},
+                                          {{"long_name", "fine steps since the start"}});
+    error_bound_variable = file->define_variable(
         "error_bound", ValueType::kFloat64, {time_dimension},
         {{"long_name", "bound on the max-norm difference from the serial fine solve"},
          {"units", get_norm_units(description)}});
     if (description.series != Series::kMeans) return;
     sample_count_variable =
-        file.define_variable("sample_count", ValueType::kInt64, {time_dimension},
-                             {{"long_name", "samples in the mean"}});
+        file->define_variable("sample_count", ValueType::kInt64, {time_dimension},
+                              {{"long_name", "samples in the mean"}});
   }
 
   void define_integral(const ModelField& field, const StateVariable& source) {
     integrals.push_back({source.offset, source.scale, field.values,
-                         define_field(file, field, ValueType::kFloat64, {time_dimension})});
+                         define_field(*file, field, ValueType::kFloat64, {time_dimension})});
     if (!is_output_series()) return;
     Integral& integral = integrals.back();
-    file.set_text_attributes(integral.variable,
-                             {{"ancillary_variables", get_bound_name(field)},
-                              {"cell_methods", format_cell_methods(description)}});
+    file->set_text_attributes(integral.variable,
+                              {{"ancillary_variables", get_bound_name(field)},
+                               {"cell_methods", format_cell_methods(description)}});
     integral.bound_variable = define_bound_variable(field);
     integral.weight_magnitude_sum = compute_magnitude_sum(field.values);
   }
@@ -227,7 +224,7 @@ struct ResultWriter::State {
   }
 
   void write_scalar(int variable, size_t record_index, double value) {
-    file.write_record(variable, record_index, {}, std::span(&value, 1));
+    file->write_record(variable, record_index, {}, std::span(&value, 1));
   }
 
   double get_time(int64_t step_index) const {
@@ -245,7 +242,7 @@ struct ResultWriter::State {
     write_scalar(time_variable, record_index, std::midpoint(times[0], times[1]));
     write_scalar(step_variable, record_index, static_cast<double>(period.end_step_index));
     if (description.series != Series::kMeans) return;
-    file.write_record(time_bounds_variable, record_index, std::array{std::ssize(times)}, times);
+    file->write_record(time_bounds_variable, record_index, std::array{std::ssize(times)}, times);
     write_scalar(sample_count_variable, record_index, static_cast<double>(period.sample_count));
   }
 
@@ -296,7 +293,7 @@ struct ResultWriter::State {
   }
 
   const ResultDescription description;
-  OutputFile file;
+  const std::unique_ptr<ArrayFile> file;
   double start_time_s = 0;
   int time_dimension = -1;
   int time_variable = -1;
@@ -314,23 +311,22 @@ struct ResultWriter::State {
 ResultWriter::ResultWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
 ResultWriter::~ResultWriter() = default;
 
-Result<std::unique_ptr<ResultWriter>> ResultWriter::create(
-    const std::filesystem::path& path, ResultDescription description,
-    const PathCallback& register_temporary_path) {
+Result<std::unique_ptr<ResultWriter>> ResultWriter::create(std::unique_ptr<ArrayFile> file,
+                                                           ResultDescription description) {
   RETURN_IF_ERROR(check_variable_names(description));
   const auto model_names = escape_field_names(description);
-  auto state = std::make_unique<State>(path, std::move(description), register_temporary_path);
-  write_provenance(state->file, state->description);
+  auto state = std::make_unique<State>(std::move(file), std::move(description));
+  write_provenance(*state->file, state->description);
   state->define_time_axis();
   state->define_state_variables(model_names);
-  write_grid_variables(state->file, state->description.fields);
+  write_grid_variables(*state->file, state->description.fields);
   state->add_masks_and_integrals();
-  RETURN_IF_ERROR(state->file.get_status());
+  RETURN_IF_ERROR(state->file->get_status());
   return std::unique_ptr<ResultWriter>(new ResultWriter(std::move(state)));
 }
 
-Record ResultWriter::prepare_record(OutputRecord source) const {
-  Record record{{source.period, source.rounding_bound}, std::move(source.values), {}};
+PreparedRecord ResultWriter::prepare_record(OutputRecord source) const {
+  PreparedRecord record{{source.period, source.rounding_bound}, std::move(source.values), {}};
   // append_record refuses such a state.
   if (std::ssize(record.values) != state_->value_count) return record;
   for (const State::Integral& integral : state_->integrals) {
@@ -354,11 +350,23 @@ Record ResultWriter::prepare_record(OutputRecord source) const {
   return record;
 }
 
-Result<void> ResultWriter::append_record(const Record& record) {
+Result<void> ResultWriter::append_record(const PreparedRecord& record) {
   if (std::ssize(record.values) != state_->value_count) {
     return make_error(ErrorCode::kInvalidArgument, "the state has {} values; expected {}",
                       record.values.size(), state_->value_count);
   }
+  const size_t record_index = state_->summaries.size();
+  RETURN_IF_ERROR(append_stored_record(record));
+  for (const State::StateVariable& variable : state_->variables) {
+    if (variable.variable < 0) continue;
+    state_->file->write_record(
+        variable.variable, record_index, variable.field->shape,
+        std::span(record.values).subspan(variable.offset, variable.field->count_values()));
+  }
+  return state_->file->get_status();
+}
+
+Result<void> ResultWriter::append_stored_record(const PreparedRecord& record) {
   const int64_t step_index = record.summary.period.end_step_index;
   std::vector<RecordSummary>& summaries = state_->summaries;
   if (!summaries.empty() && step_index <= summaries.back().period.end_step_index) {
@@ -372,27 +380,21 @@ Result<void> ResultWriter::append_record(const Record& record) {
   for (size_t index = 0; index < record.integrals.size(); ++index) {
     state_->write_scalar(state_->integrals[index].variable, record_index, record.integrals[index]);
   }
-  for (const State::StateVariable& variable : state_->variables) {
-    if (variable.variable < 0) continue;
-    state_->file.write_record(
-        variable.variable, record_index, variable.field->shape,
-        std::span(record.values).subspan(variable.offset, variable.field->count_values()));
-  }
-  return state_->file.get_status();
+  return state_->file->get_status();
 }
 
 Result<void> ResultWriter::finish(std::span<const CertifiedSlice> slices) {
   RETURN_IF_ERROR(state_->write_error_bounds(slices));
-  write_certificates(state_->file, state_->description, slices);
+  write_certificates(*state_->file, state_->description, slices);
   if (state_->is_output_series()) {
-    state_->file.set_float_attribute(kGlobalAttributes, "error_bound", state_->max_error_bound);
+    state_->file->set_float_attribute(kGlobalAttributes, "error_bound", state_->max_error_bound);
   }
-  return state_->file.close_file();
+  return state_->file->close_file();
 }
 
-Result<void> ResultWriter::commit_file() { return state_->file.commit(); }
+Result<void> ResultWriter::commit_file() { return state_->file->commit(); }
 
 int64_t ResultWriter::get_record_count() const { return std::ssize(state_->summaries); }
 double ResultWriter::get_max_error_bound() const { return state_->max_error_bound; }
 
-}  // namespace parareal::netcdf
+}  // namespace parareal

@@ -1,0 +1,119 @@
+#include "cli/results/zarr_directory.h"
+
+#include <sys/stat.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/support/temporary_paths.h"
+#include "common/file.h"
+
+namespace parareal::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxAttributesSizeBytes = size_t{256} << 20;
+
+// Whether the directory has a Zarr result of parareal, and no entry that is not part of it.
+bool has_only_result(const fs::path& directory) {
+  const Result<std::string> attributes = read_file(directory / ".zattrs", kMaxAttributesSizeBytes);
+  if (!attributes || !nlohmann::json::parse(*attributes, nullptr, /*allow_exceptions=*/false)
+                          .contains("parareal_format_version")) {
+    return false;
+  }
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(directory, error)) {
+    if (!path.filename().string().starts_with(".z") && !fs::exists(path / ".zarray", error))
+      return false;
+  }
+  return !error;
+}
+
+Result<void> check_replaceable(const fs::path& path) {
+  std::error_code error;
+  if (!fs::exists(path, error) || fs::is_regular_file(path, error) ||
+      (fs::is_directory(path, error) && (fs::is_empty(path, error) || has_only_result(path)))) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the output path {} has files that --output did not write; expected a new "
+                    "path, or an earlier result",
+                    path.string());
+}
+
+class ZarrDirectory final : public ZarrDestination {
+ public:
+  explicit ZarrDirectory(fs::path path)
+      : path_(std::move(path)), temporary_path_(add_temporary_suffix(path_)) {}
+  ~ZarrDirectory() override {
+    std::error_code ignored_error;
+    fs::remove_all(temporary_path_, ignored_error);
+  }
+
+  Result<void> create_temporary_directory() const {
+    register_temporary_path(temporary_path_);
+    if (mkdir(temporary_path_.c_str(), 0777) != 0) return make_errno_error("create", path_);
+    return {};
+  }
+
+  Result<void> write_chunk(const ZarrObject& chunk) override {
+    const fs::path path = temporary_path_ / chunk.key;
+    // An interrupt removes `temporary_path_`, which must not be created again.
+    if (path.parent_path() != temporary_path_ && mkdir(path.parent_path().c_str(), 0777) != 0 &&
+        errno != EEXIST) {
+      return make_errno_error("create", path.parent_path());
+    }
+    RETURN_IF_ERROR(write_new_file(path, std::as_bytes(std::span(chunk.content)), 0666));
+    return sync_path(path);
+  }
+
+  Result<void> write_metadata(const std::vector<ZarrObject>& objects) override {
+    std::set<fs::path> directories;
+    for (const ZarrObject& object : objects) {
+      RETURN_IF_ERROR(write_chunk(object));
+      directories.insert((temporary_path_ / object.key).parent_path());
+    }
+    for (const fs::path& directory : directories) RETURN_IF_ERROR(sync_path(directory));
+    return {};
+  }
+
+  // RENAME_EXCHANGE would be atomic, but network file systems lack it.
+  Result<void> commit() override {
+    RETURN_IF_ERROR(check_replaceable(path_));
+    const fs::path replaced_path = add_temporary_suffix(path_);
+    if (std::rename(path_.c_str(), replaced_path.c_str()) != 0 && errno != ENOENT)
+      return make_errno_error("rename", path_);
+    std::error_code ignored_error;
+    if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+      const Error error = make_errno_error("rename to", path_);
+      fs::rename(replaced_path, path_, ignored_error);
+      return error;
+    }
+    RETURN_IF_ERROR(sync_path(path_.parent_path()));
+    fs::remove_all(replaced_path, ignored_error);
+    return {};
+  }
+
+ private:
+  const fs::path path_;
+  const fs::path temporary_path_;
+};
+
+}  // namespace
+
+bool is_zarr_path(const fs::path& path) {
+  return boost::iequals(path.extension().string(), kZarrExtension);
+}
+
+Result<std::unique_ptr<ArrayFile>> create_zarr_directory(const fs::path& path) {
+  RETURN_IF_ERROR(check_replaceable(path));
+  // rename would replace a symbolic link.
+  auto directory = std::make_shared<ZarrDirectory>(fs::weakly_canonical(fs::absolute(path)));
+  RETURN_IF_ERROR(directory->create_temporary_directory());
+  return create_zarr_file(std::move(directory));
+}
+
+}  // namespace parareal::cli

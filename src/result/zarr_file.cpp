@@ -1,0 +1,263 @@
+#include "result/zarr_file.h"
+
+#include <zlib.h>
+
+#include <algorithm>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "common/parallel_loop.h"
+
+namespace parareal {
+namespace {
+
+using nlohmann::json;
+
+// Of a variable without define_record_storage. Opening a data set reads every chunk of `time`.
+constexpr size_t kChunkRecordCount = 1024;
+// Chunks are compressed and written in parallel once they reach one of these limits.
+constexpr size_t kMaxBatchSizeBytes = size_t{48} << 20;
+constexpr size_t kMaxBatchChunkCount = 256;
+constexpr int kWriterThreadCount = 8;
+
+template <typename Value>
+std::string encode_values(std::span<const double> values) {
+  std::string bytes(values.size() * sizeof(Value), '\0');
+  for (char* position = bytes.data(); const double value : values) {
+    const auto converted = static_cast<Value>(value);
+    std::memcpy(position, &converted, sizeof(Value));
+    position += sizeof(Value);
+  }
+  return bytes;
+}
+
+struct Encoding {
+  const char* data_type;
+  size_t value_size_bytes;
+  std::string (*encode)(std::span<const double>);
+};
+
+// By ValueType.
+constexpr Encoding kEncodings[] = {{"<f8", sizeof(double), encode_values<double>},
+                                   {"<i8", sizeof(int64_t), encode_values<int64_t>},
+                                   {"|i1", sizeof(int8_t), encode_values<int8_t>},
+                                   {"<f4", sizeof(float), encode_values<float>}};
+
+Result<void> shuffle_and_deflate(std::string& bytes, size_t value_size_bytes) {
+  const size_t value_count = bytes.size() / value_size_bytes;
+  std::vector<Bytef> shuffled(bytes.size());
+  for (size_t byte_index = 0; byte_index < value_size_bytes; ++byte_index) {
+    for (size_t index = 0; index < value_count; ++index)
+      shuffled[byte_index * value_count + index] = bytes[index * value_size_bytes + byte_index];
+  }
+  uLongf size_bytes = compressBound(shuffled.size());
+  bytes.resize(size_bytes);
+  const int status = compress2(reinterpret_cast<Bytef*>(bytes.data()), &size_bytes, shuffled.data(),
+                               shuffled.size(), Z_BEST_SPEED);
+  if (status != Z_OK) return make_error(ErrorCode::kIo, "compress2: {}", zError(status));
+  bytes.resize(size_bytes);
+  return {};
+}
+
+// Readers decode the metadata as ASCII.
+std::string format_metadata(const json& document) {
+  return document.dump(-1, ' ', /*ensure_ascii=*/true, json::error_handler_t::replace);
+}
+
+struct Dimension {
+  std::string name;
+  size_t length;
+};
+
+struct Variable {
+  std::string name;
+  const Encoding* encoding;
+  std::vector<int> dimensions;
+  std::vector<size_t> chunk_shape{};
+  bool is_compressed = false;
+  json fill_value{};
+  json attributes = json::object();
+  std::map<size_t, std::vector<double>> growing_chunks{};  // Those with several records.
+
+  // `chunk_index` counts along the first dimension, the only one that is divided.
+  ZarrObject encode_chunk(size_t chunk_index, std::span<const double> values) const {
+    std::string key = fmt::format("{}/{}", name, chunk_index);
+    for (size_t axis = 1; axis < dimensions.size(); ++axis) key += ".0";
+    return {std::move(key), encoding->encode(values)};
+  }
+};
+
+class ZarrFile final : public ArrayFile {
+ public:
+  explicit ZarrFile(std::shared_ptr<ZarrDestination> destination)
+      : destination_(std::move(destination)) {}
+
+  const Result<void>& get_status() const override { return status_; }
+
+  int define_dimension(const std::string& name, size_t length) override {
+    const auto index = std::ranges::find(dimensions_, name, &Dimension::name) - dimensions_.begin();
+    if (index == std::ssize(dimensions_)) dimensions_.push_back({name, length});
+    return static_cast<int>(index);
+  }
+
+  int define_variable(const std::string& name, ValueType type, const std::vector<int>& dimensions,
+                      TextAttributes attributes) override {
+    const int index = static_cast<int>(variables_.size());
+    Variable variable{name, &kEncodings[static_cast<int>(type)], dimensions};
+    json& dimension_names = variable.attributes["_ARRAY_DIMENSIONS"] = json::array();
+    for (const int dimension : dimensions) {
+      const size_t length = dimensions_[dimension].length;
+      dimension_names.push_back(dimensions_[dimension].name);
+      variable.chunk_shape.push_back(length == kUnlimitedLength ? kChunkRecordCount : length);
+    }
+    variables_.push_back(std::move(variable));
+    set_text_attributes(index, attributes);
+    return index;
+  }
+
+  void define_record_storage(int variable, std::span<const int64_t> /*record_shape*/) override {
+    variables_[variable].chunk_shape.front() = 1;
+  }
+  void enable_compression(int variable) override { variables_[variable].is_compressed = true; }
+  void set_fill_value(int variable, double value) override {
+    variables_[variable].fill_value = value;
+  }
+
+  void set_text_attributes(int variable, TextAttributes attributes) override {
+    for (const auto& [name, text] : attributes) {
+      if (!text.empty()) get_attributes(variable)[name] = text;
+    }
+  }
+  void set_array_attribute(int variable, const char* name,
+                           std::span<const double> values) override {
+    set_attribute(variable, name, values);
+  }
+  void set_array_attribute(int variable, const char* name,
+                           std::span<const int64_t> values) override {
+    set_attribute(variable, name, values);
+  }
+  void set_array_attribute(int variable, const char* name,
+                           std::span<const std::string> values) override {
+    set_attribute(variable, name, values);
+  }
+
+  void write_values(int variable, std::span<const double> values) override {
+    add_chunk(variable, 0, values);
+  }
+
+  void write_record(int variable, size_t record_index, std::span<const int64_t> /*record_shape*/,
+                    std::span<const double> values) override {
+    record_count_ = std::max(record_count_, record_index + 1);
+    if (variables_[variable].chunk_shape.front() == 1)
+      return add_chunk(variable, record_index, values);
+    std::vector<double>& chunk =
+        variables_[variable].growing_chunks[record_index / kChunkRecordCount];
+    chunk.resize(kChunkRecordCount * values.size());
+    std::ranges::copy(values, &chunk[record_index % kChunkRecordCount * values.size()]);
+  }
+
+  Result<void> close_file() override {
+    write_batch();
+    RETURN_IF_ERROR(status_);
+    return destination_->write_metadata(list_metadata());
+  }
+
+  Result<void> commit() override { return destination_->commit(); }
+
+ private:
+  struct PendingChunk {
+    int variable;
+    ZarrObject object;  // Not yet compressed.
+  };
+
+  json& get_attributes(int variable) {
+    return variable == kGlobalAttributes ? global_attributes_ : variables_[variable].attributes;
+  }
+
+  // As in NetCDF, a single value is a scalar.
+  template <typename Value>
+  void set_attribute(int variable, const char* name, std::span<const Value> values) {
+    get_attributes(variable)[name] = values.size() == 1 ? json(values.front()) : json(values);
+  }
+
+  void add_chunk(int variable, size_t chunk_index, std::span<const double> values) {
+    if (!status_) return;
+    batch_.push_back({variable, variables_[variable].encode_chunk(chunk_index, values)});
+    batch_size_bytes_ += batch_.back().object.content.size();
+    if (batch_size_bytes_ >= kMaxBatchSizeBytes || batch_.size() == kMaxBatchChunkCount)
+      write_batch();
+  }
+
+  void write_batch() {
+    if (batch_.empty()) return;
+    const auto write_chunk = [this](int index) -> Result<void> {
+      const Variable& variable = variables_[batch_[index].variable];
+      ZarrObject chunk = std::move(batch_[index].object);
+      if (variable.is_compressed)
+        RETURN_IF_ERROR(shuffle_and_deflate(chunk.content, variable.encoding->value_size_bytes));
+      return destination_->write_chunk(chunk);
+    };
+    status_ = run_parallel_loop(static_cast<int>(batch_.size()), kWriterThreadCount, write_chunk);
+    batch_.clear();
+    batch_size_bytes_ = 0;
+  }
+
+  json describe_array(const Variable& variable) const {
+    json array{{"zarr_format", 2},
+               {"shape", json::array()},
+               {"chunks", variable.chunk_shape},
+               {"dtype", variable.encoding->data_type},
+               {"order", "C"},
+               {"fill_value", variable.fill_value},
+               {"compressor", nullptr},
+               {"filters", nullptr}};
+    for (const int dimension : variable.dimensions) {
+      const size_t length = dimensions_[dimension].length;
+      array["shape"].push_back(length == kUnlimitedLength ? record_count_ : length);
+    }
+    if (variable.is_compressed) {
+      array["compressor"] = {{"id", "zlib"}, {"level", Z_BEST_SPEED}};
+      array["filters"].push_back(
+          {{"id", "shuffle"}, {"elementsize", variable.encoding->value_size_bytes}});
+    }
+    return array;
+  }
+
+  std::vector<ZarrObject> list_metadata() const {
+    std::vector<ZarrObject> objects;
+    for (const Variable& variable : variables_) {
+      for (const auto& [index, values] : variable.growing_chunks)
+        objects.push_back(variable.encode_chunk(index, values));
+    }
+    json consolidated{{"zarr_consolidated_format", 1}};
+    const auto add_document = [&](const std::string& key, const json& document) {
+      objects.push_back({key, format_metadata(document)});
+      consolidated["metadata"][key] = document;
+    };
+    for (const Variable& variable : variables_) {
+      add_document(variable.name + "/.zattrs", variable.attributes);
+      add_document(variable.name + "/.zarray", describe_array(variable));
+    }
+    add_document(".zattrs", global_attributes_);
+    add_document(".zgroup", {{"zarr_format", 2}});
+    objects.push_back({".zmetadata", format_metadata(consolidated)});
+    return objects;
+  }
+
+  std::shared_ptr<ZarrDestination> destination_;
+  std::vector<Dimension> dimensions_;
+  std::vector<Variable> variables_;
+  json global_attributes_ = json::object();
+  size_t record_count_ = 0;
+  std::vector<PendingChunk> batch_;
+  size_t batch_size_bytes_ = 0;
+  Result<void> status_;
+};
+
+}  // namespace
+
+std::unique_ptr<ArrayFile> create_zarr_file(std::shared_ptr<ZarrDestination> destination) {
+  return std::make_unique<ZarrFile>(std::move(destination));
+}
+
+}  // namespace parareal

@@ -1,0 +1,33 @@
+// Encodes a data set as Zarr version 2, with consolidated metadata and xarray's dimension names.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "result/array_file.h"
+
+namespace parareal {
+
+inline constexpr std::string_view kZarrExtension = ".zarr";
+
+struct ZarrObject {
+  std::string key;
+  std::string content;
+};
+
+class ZarrDestination {
+ public:
+  virtual ~ZarrDestination() = default;
+
+  // Stores a chunk that further records would not change. Called on several threads.
+  virtual Result<void> write_chunk(const ZarrObject& chunk) = 0;
+  // Stores the other objects in their order, after all chunks. None refers to a later one.
+  virtual Result<void> write_metadata(const std::vector<ZarrObject>& objects) = 0;
+  virtual Result<void> commit() = 0;
+};
+
+std::unique_ptr<ArrayFile> create_zarr_file(std::shared_ptr<ZarrDestination> destination);
+
+}  // namespace parareal
