@@ -41,20 +41,28 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   });
   // A node that misses its ticks is overloaded, and more handshakes would sustain that.
   if (pause > Duration(0) || last_contact_time_ == kDistantPast ||
-      context_.membership.is_isolated() || list_silent_successors(1).empty()) {
+      context_.membership.is_isolated() || find_gap(1).silent_members.empty()) {
     window_size_ = 0;
     probe_times_.clear();
     return {};
   }
   const bool should_probe = runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
-  if (should_probe && list_silent_successors(window_size_ + 1).size() > window_size_)
+  if (should_probe && find_gap(window_size_ + 1).silent_members.size() > window_size_)
     window_size_ = std::max(kInitialWindowSize, window_size_ * kWindowGrowthFactor);
+  Gap gap = find_gap(window_size_);
+  check_timeouts(gap.silent_members);
+  if (!should_probe) return {};
+  // Its answers show that this node's own link works.
+  if (gap.end_member) gap.silent_members.push_back(gap.end_member);
+  return std::move(gap.silent_members);
+}
 
-  std::vector<const pb::Member*> members = list_silent_successors(window_size_);
+void FailureSweep::check_timeouts(const std::vector<const pb::Member*>& probed_members) {
+  const Runtime& runtime = context_.runtime;
   const bool has_contact = !runtime.has_elapsed(last_contact_time_, kRefutationTimeout);
   const auto previous_times = std::exchange(probe_times_, {});
-  bool is_isolated = !has_contact && !members.empty();
-  for (const pb::Member* member : members) {
+  bool is_isolated = !has_contact && !probed_members.empty();
+  for (const pb::Member* member : probed_members) {
     const auto previous = previous_times.find(member->name());
     const Instant time = previous == previous_times.end() ? runtime.get_time() : previous->second;
     is_isolated &= runtime.has_elapsed(time, kFailureTimeout);
@@ -65,24 +73,28 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
     }
   }
   context_.membership.set_isolated(is_isolated);
-  if (!should_probe) members.clear();
-  return members;
 }
 
-std::vector<const pb::Member*> FailureSweep::list_silent_successors(size_t max_count) const {
-  std::vector<const pb::Member*> members;
+bool FailureSweep::is_silent(const std::string& name) const {
+  const auto contact = contact_times_.find(name);
+  Instant time = contact == contact_times_.end() ? kDistantPast : contact->second;
+  // A neighbour that was just chosen neither starts a sweep nor ends one.
+  const Neighbour* neighbour = neighbours_.find(name);
+  if (neighbour && (neighbour->has_sent_heartbeat || window_size_ == 0))
+    time = std::max(time, neighbour->last_contact_time);
+  return context_.runtime.has_elapsed(time, kSuspicionTimeout);
+}
+
+FailureSweep::Gap FailureSweep::find_gap(size_t max_size) const {
+  Gap gap;
   for (const std::string& name : neighbours_.get_successor_names()) {
     const pb::Member* member = context_.membership.find(name);
     if (!member || is_suspected_or_removed(*member)) continue;
-    const auto contact = contact_times_.find(name);
-    if (members.size() == max_count || neighbours_.is_responsive(name) ||
-        (contact != contact_times_.end() &&
-         !context_.runtime.has_elapsed(contact->second, kSuspicionTimeout))) {
-      break;
-    }
-    members.push_back(member);
+    if (!is_silent(name)) gap.end_member = member;
+    if (gap.end_member || gap.silent_members.size() == max_size) break;
+    gap.silent_members.push_back(member);
   }
-  return members;
+  return gap;
 }
 
 }  // namespace parareal

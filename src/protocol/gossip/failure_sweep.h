@@ -24,8 +24,15 @@ class FailureSweep {
   std::vector<const pb::Member*> handle_tick(Duration pause);
 
  private:
-  // At most `max_count` unsuspected successors, before the first one that sends heartbeats.
-  std::vector<const pb::Member*> list_silent_successors(size_t max_count) const;
+  // The first unsuspected successors.
+  struct Gap {
+    std::vector<const pb::Member*> silent_members;
+    const pb::Member* end_member = nullptr;  // The next one, if it sends heartbeats.
+  };
+
+  void check_timeouts(const std::vector<const pb::Member*>& probed_members);
+  bool is_silent(const std::string& name) const;
+  Gap find_gap(size_t max_size) const;
 
   NodeContext& context_;
   Neighbours& neighbours_;

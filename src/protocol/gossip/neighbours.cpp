@@ -48,14 +48,9 @@ std::vector<std::string> Neighbours::get_live_storage_names() const {
   return names;
 }
 
-bool Neighbours::is_responsive(const std::string& name) const {
+const Neighbour* Neighbours::find(const std::string& name) const {
   const auto entry = std::ranges::lower_bound(entries_, name, {}, &Neighbour::name);
-  return entry != entries_.end() && entry->name == name &&
-         !context_.runtime.has_elapsed(entry->last_contact_time, kSuspicionTimeout);
-}
-
-bool Neighbours::contains(const std::string& name) const {
-  return std::ranges::binary_search(entries_, name, {}, &Neighbour::name);
+  return entry != entries_.end() && entry->name == name ? &*entry : nullptr;
 }
 
 std::vector<std::string> Neighbours::get_broadcast_names() const {

@@ -30,9 +30,8 @@ class Neighbours {
   // A message reaches the cluster if every node forwards it to these. In a large cluster they are
   // three, so a node that misses all three copies needs another source.
   std::vector<std::string> get_broadcast_names() const;
-  bool contains(const std::string& name) const;
-  // Whether a neighbour has sent a heartbeat, or was chosen, within kSuspicionTimeout.
-  bool is_responsive(const std::string& name) const;
+  const Neighbour* find(const std::string& name) const;
+  bool contains(const std::string& name) const { return find(name) != nullptr; }
   // The other nodes in the order of the ring. Empty in a full mesh.
   const std::vector<std::string>& get_successor_names() const { return successor_names_; }
 
