@@ -37,7 +37,7 @@ std::string claim_unused_name(const std::string& model_name, Names& used_names) 
 Names escape_dimension_names(ResultDescription& description) {
   Names used_names{"time"};
   std::map<std::pair<std::string, int64_t>, std::string> names;  // By the model's name and extent.
-  if (description.series == Series::kMeans)
+  if (description.series == ResultSeries::kMeans)
     names[{"bound", 2}] = claim_unused_name("bound", used_names);
   for (ModelField& field : description.fields) {
     if (field.role == PARAREAL_FIELD_INTEGRAL || field.role == PARAREAL_FIELD_START_TIME) continue;
@@ -53,11 +53,11 @@ Names escape_dimension_names(ResultDescription& description) {
 // The variables that ResultWriter adds.
 Names list_reserved_names(const ResultDescription& description) {
   Names names{"time", "step", "error_bound"};
-  if (description.series == Series::kMeans) names.insert({"time_bounds", "sample_count"});
+  if (description.series == ResultSeries::kMeans) names.insert({"time_bounds", "sample_count"});
   for (const ModelField& field : description.fields) {
-    if (field.role == PARAREAL_FIELD_STATE
-            ? !description.problem.state_variables().empty()
-            : field.role == PARAREAL_FIELD_INTEGRAL && description.series != Series::kStates) {
+    if (field.role == PARAREAL_FIELD_STATE ? !description.problem.state_variables().empty()
+                                           : field.role == PARAREAL_FIELD_INTEGRAL &&
+                                                 description.series != ResultSeries::kStates) {
       names.insert(replace_invalid_characters(field.name) + "_error_bound");
     }
   }

@@ -9,11 +9,11 @@
 
 namespace parareal {
 
-std::vector<Series> list_default_series(const pb::Problem& problem) {
-  std::vector<Series> series;
-  if (problem.output_request().has_means()) series.push_back(Series::kMeans);
-  if (problem.output_request().has_snapshots()) series.push_back(Series::kSnapshots);
-  if (series.empty()) series.push_back(Series::kStates);
+std::vector<ResultSeries> list_default_series(const pb::Problem& problem) {
+  std::vector<ResultSeries> series;
+  if (problem.output_request().has_means()) series.push_back(ResultSeries::kMeans);
+  if (problem.output_request().has_snapshots()) series.push_back(ResultSeries::kSnapshots);
+  if (series.empty()) series.push_back(ResultSeries::kStates);
   return series;
 }
 
@@ -23,9 +23,9 @@ std::filesystem::path get_second_path(std::filesystem::path path) {
 }
 
 Result<ResultDescription> describe_result(const pb::Job& job, const std::string& run_id,
-                                          Series series, std::vector<ModelField> fields,
+                                          ResultSeries series, std::vector<ModelField> fields,
                                           double step_duration_s) {
-  if (series != Series::kStates) {
+  if (series != ResultSeries::kStates) {
     Result<SelectedRegion> region = select_planned_region(fields, job.problem());
     RETURN_IF_ERROR(region);
     fields = std::move(region->fields);

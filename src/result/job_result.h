@@ -9,14 +9,14 @@
 namespace parareal {
 
 // Those of the job's [output] table, or else the states.
-std::vector<Series> list_default_series(const pb::Problem& problem);
+std::vector<ResultSeries> list_default_series(const pb::Problem& problem);
 
 // Snapshots beside means get their own file, because cdo reads only one time axis.
 std::filesystem::path get_second_path(std::filesystem::path path);
 
 // Of a complete result. `fields` are those of the whole state.
 Result<ResultDescription> describe_result(const pb::Job& job, const std::string& run_id,
-                                          Series series, std::vector<ModelField> fields,
+                                          ResultSeries series, std::vector<ModelField> fields,
                                           double step_duration_s);
 
 // Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.

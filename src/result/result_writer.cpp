@@ -73,8 +73,8 @@ Result<void> check_variable_names(const ResultDescription& description) {
 std::string get_bound_name(const ModelField& field) { return field.name + "_error_bound"; }
 
 std::string format_cell_methods(const ResultDescription& description) {
-  if (description.series != Series::kMeans)
-    return description.series == Series::kStates ? "" : "time: point";
+  if (description.series != ResultSeries::kMeans)
+    return description.series == ResultSeries::kStates ? "" : "time: point";
   const pb::OutputInterval& sampling = description.problem.output_request().sampling();
   for (const EarlierRun& run : description.earlier_runs) {
     if (format_interval(run.problem.output_request().sampling()) != format_interval(sampling))
@@ -110,7 +110,7 @@ struct ResultWriter::State {
   State(std::unique_ptr<ArrayFile> array_file, ResultDescription result_description)
       : description(std::move(result_description)), file(std::move(array_file)) {}
 
-  bool is_output_series() const { return description.series != Series::kStates; }
+  bool is_output_series() const { return description.series != ResultSeries::kStates; }
   bool is_float32() const {
     return is_output_series() && description.problem.output_request().is_float32();
   }
@@ -141,7 +141,7 @@ struct ResultWriter::State {
     } else {
       file->set_text_attributes(time_variable, {{"long_name", "step index"}, {"units", "1"}});
     }
-    if (description.series != Series::kMeans) return;
+    if (description.series != ResultSeries::kMeans) return;
     file->set_text_attributes(time_variable, {{"bounds", "time_bounds"}});
     time_bounds_variable =
         file->define_variable("time_bounds", ValueType::kFloat64,
@@ -192,7 +192,7 @@ struct ResultWriter::State {
         "error_bound", ValueType::kFloat64, {time_dimension},
         {{"long_name", "bound on the max-norm difference from the serial fine solve"},
          {"units", get_norm_units(description)}});
-    if (description.series != Series::kMeans) return;
+    if (description.series != ResultSeries::kMeans) return;
     sample_count_variable =
         file->define_variable("sample_count", ValueType::kInt64, {time_dimension},
                               {{"long_name", "samples in the mean"}});
@@ -241,7 +241,7 @@ struct ResultWriter::State {
     const std::array times{get_time(period.begin_step_index), get_time(period.end_step_index)};
     write_scalar(time_variable, record_index, std::midpoint(times[0], times[1]));
     write_scalar(step_variable, record_index, static_cast<double>(period.end_step_index));
-    if (description.series != Series::kMeans) return;
+    if (description.series != ResultSeries::kMeans) return;
     file->write_record(time_bounds_variable, record_index, std::array{std::ssize(times)}, times);
     write_scalar(sample_count_variable, record_index, static_cast<double>(period.sample_count));
   }

@@ -17,7 +17,7 @@
 namespace parareal {
 
 // Means and snapshots are those of the job's [output] table, which also sets their encoding.
-enum class Series { kStates, kMeans, kSnapshots };
+enum class ResultSeries { kStates, kMeans, kSnapshots };
 
 // A run that precedes the described one in the same file.
 struct EarlierRun {
@@ -42,7 +42,7 @@ struct ResultDescription {
   std::string job_json;            // The job, as the API formats it.
   std::string run_id;              // Empty for a local solve.
   bool is_partial = false;         // The run is not complete.
-  Series series = Series::kStates;
+  ResultSeries series = ResultSeries::kStates;
   std::vector<std::string> variable_names{};  // Of state variables and integrals; empty for all.
   std::vector<EarlierRun> earlier_runs{};     // In time order.
   std::string unverified_label{};             // What could not be verified, if anything.
@@ -59,7 +59,7 @@ struct RecordSummary {
   PlannedRecord period{};
   double summation_bound = 0;
   std::vector<double> float32_errors{};            // Of each state variable.
-  std::vector<double> integral_rounding_bounds{};  // Empty for Series::kStates.
+  std::vector<double> integral_rounding_bounds{};  // Empty for ResultSeries::kStates.
 };
 
 // A state or a mean as the file stores it.

@@ -40,14 +40,15 @@ void NetcdfSelection::add_options(Command& command) {
                   "For --output: the state variables and integrals, separated by commas");
 }
 
-Result<std::vector<Series>> NetcdfSelection::list_series(const pb::Problem& problem,
-                                                         bool has_step_selection) const {
-  std::vector<Series> available;
+Result<std::vector<ResultSeries>> NetcdfSelection::list_series(const pb::Problem& problem,
+                                                               bool has_step_selection) const {
+  std::vector<ResultSeries> available;
   if (!has_step_selection) available = list_default_series(problem);
   if (series_name.empty() && !available.empty()) return available;
-  if (std::ranges::count(available, Series::kStates) == 0) available.push_back(Series::kStates);
+  if (std::ranges::count(available, ResultSeries::kStates) == 0)
+    available.push_back(ResultSeries::kStates);
   std::vector<std::string_view> names;
-  for (const Series series : available) {
+  for (const ResultSeries series : available) {
     names.push_back(get_series_name(series));
     if (series_name.empty() || boost::iequals(series_name, names.back()))
       return std::vector{series};
@@ -81,9 +82,9 @@ std::vector<std::string> NetcdfSelection::list_variable_names() const {
   return split_text(variable_names, ',');
 }
 
-std::string_view get_series_name(Series series) {
-  if (series == Series::kStates) return "states";
-  return series == Series::kMeans ? "means" : "snapshots";
+std::string_view get_series_name(ResultSeries series) {
+  if (series == ResultSeries::kStates) return "states";
+  return series == ResultSeries::kMeans ? "means" : "snapshots";
 }
 
 }  // namespace parareal::cli

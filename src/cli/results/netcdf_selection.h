@@ -23,12 +23,12 @@ struct NetcdfSelection {
   }
 
   // One for each file: by default, those of the job's [output] table, or else the states.
-  Result<std::vector<Series>> list_series(const pb::Problem& problem,
-                                          bool has_step_selection) const;
+  Result<std::vector<ResultSeries>> list_series(const pb::Problem& problem,
+                                                bool has_step_selection) const;
   Result<RegionRanges> parse_region() const;
   std::vector<std::string> list_variable_names() const;
 };
 
-std::string_view get_series_name(Series series);
+std::string_view get_series_name(ResultSeries series);
 
 }  // namespace parareal::cli

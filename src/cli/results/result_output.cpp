@@ -136,7 +136,7 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
   PreparedState state{record.slice_index, record.step_index, std::move(record.digest), {}};
   if (restart_file_ && record.step_index == restart_state_.step_index)
     state.restart_values = record.values;
-  if (const auto file = netcdf_files_.find(Series::kStates); file != netcdf_files_.end()) {
+  if (const auto file = netcdf_files_.find(ResultSeries::kStates); file != netcdf_files_.end()) {
     state.netcdf_record =
         file->second.prepare_record(make_snapshot(record.step_index, std::move(record.values)));
   }
@@ -145,7 +145,7 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
 
 Result<void> ResultOutput::append(const PreparedState& state) {
   RETURN_IF_ERROR(check_interrupt());
-  if (const auto file = netcdf_files_.find(Series::kStates); file != netcdf_files_.end()) {
+  if (const auto file = netcdf_files_.find(ResultSeries::kStates); file != netcdf_files_.end()) {
     RETURN_IF_ERROR(file->second.writer->append_record(state.netcdf_record));
   }
   progress_->update("states", ++appended_count_, state_count_);
@@ -167,7 +167,7 @@ Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostic
   RETURN_IF_ERROR(check_interrupt());
   for (OutputRecord& record : assembler_->add_slice(diagnostics)) {
     const auto entry =
-        netcdf_files_.find(record.period.is_mean ? Series::kMeans : Series::kSnapshots);
+        netcdf_files_.find(record.period.is_mean ? ResultSeries::kMeans : ResultSeries::kSnapshots);
     if (entry == netcdf_files_.end()) continue;
     const SeriesFile& file = entry->second;
     RETURN_IF_ERROR(file.writer->append_record(file.prepare_record(std::move(record))));
@@ -234,7 +234,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
     print_warnings(other_path.string(),
                    {"this file is not part of the new result, and was not replaced"});
   }
-  for (const Series series : *series_list) {
+  for (const ResultSeries series : *series_list) {
     Result<std::vector<ModelField>> fields = describe_checked_fields(source.job, *source.model);
     RETURN_IF_ERROR(fields);
     Result<ResultDescription> description = describe_result(
@@ -251,7 +251,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
     RETURN_IF_ERROR(file);
     netcdf_files_.emplace(series, *std::move(file));
   }
-  if (netcdf_files_.contains(Series::kStates)) return {};
+  if (netcdf_files_.contains(ResultSeries::kStates)) return {};
   std::vector<pb::Problem> problems(source.earlier_runs.size() + 1, problem);
   std::ranges::transform(source.earlier_runs, problems.begin(), &EarlierRun::problem);
   assembler_.emplace(std::move(problems));
@@ -278,7 +278,7 @@ Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
                       source.slice_count, source.run_id);
   }
   restart_state_ = {source.job.job, source.run_id, steps_by_slice.back().back()};
-  if (!raw_directory_ && !netcdf_files_.contains(Series::kStates)) {
+  if (!raw_directory_ && !netcdf_files_.contains(ResultSeries::kStates)) {
     options_.steps = {restart_state_.step_index, std::nullopt};
     state_count_ = 1;
   }
@@ -290,7 +290,7 @@ Result<void> ResultOutput::finish_netcdf_files(std::span<const CertifiedSlice> s
   for (const auto& [series, file] : netcdf_files_) {
     RETURN_IF_ERROR(file.writer->finish(slices));
     summary_["output"] = options_.netcdf_path;
-    if (series == Series::kStates) continue;
+    if (series == ResultSeries::kStates) continue;
     summary_[get_series_name(series)] = {{"output", file.path},
                                          {"record_count", file.writer->get_record_count()},
                                          {"error_bound", file.writer->get_max_error_bound()}};

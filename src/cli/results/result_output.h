@@ -99,7 +99,7 @@ class ResultOutput {
   std::unique_ptr<RawDirectory> raw_directory_;
   std::unique_ptr<netcdf::OutputFile> restart_file_;
   RestartState restart_state_{};
-  std::map<Series, SeriesFile> netcdf_files_;
+  std::map<ResultSeries, SeriesFile> netcdf_files_;
   std::optional<ChainAssembler> assembler_;
   int slice_count_ = 0;
   int assembled_count_ = 0;

@@ -19,11 +19,11 @@ struct RunDescription {
   json layout;  // What all runs of one file must share, by a name for messages.
 };
 
-json describe_series(const pb::Problem& problem, std::span<const Series> series_list) {
+json describe_series(const pb::Problem& problem, std::span<const ResultSeries> series_list) {
   const json request = format_output_request(problem.output_request());
   json layout = json::object();
-  for (const Series series : series_list) {
-    if (series == Series::kStates) continue;
+  for (const ResultSeries series : series_list) {
+    if (series == ResultSeries::kStates) continue;
     const std::string name(get_series_name(series));
     layout["output." + name] = request.value(name, "");
     for (const pb::OutputBox& box : problem.output_plan().boxes()) {
@@ -33,7 +33,7 @@ json describe_series(const pb::Problem& problem, std::span<const Series> series_
   return layout;
 }
 
-Result<RunDescription> describe_run(SavedResult& result, std::span<const Series> series_list,
+Result<RunDescription> describe_run(SavedResult& result, std::span<const ResultSeries> series_list,
                                     const OutputOptions& options) {
   const pb::Problem& problem = result.get_job().get_problem();
   RunDescription description{
