@@ -212,6 +212,120 @@ paths:
                 properties:
                   missing: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/data-sets:
+    get:
+      operationId: listDataSets
+      summary: All data sets, oldest first; see data-sets.md.
+      responses:
+        "200":
+          description: Their statuses, without descriptions and lists of blobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data_sets]
+                properties:
+                  data_sets: { type: array, items: { $ref: "#/components/schemas/DataSet" } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: openDataSet
+      summary: Begins or resumes an import. It creates the data set unless the name has one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" }
+                owner: { type: string }
+                copies: { type: integer, minimum: 2, maximum: 16, default: 3 }
+                temporary: { type: boolean, description: It is deleted with its last run. }
+      responses:
+        "200":
+          description: The status, with `blobs` if the data set is complete.
+          content: { application/json: { schema: { $ref: "#/components/schemas/DataSet" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/data-sets/{data_set}:
+    parameters:
+      - $ref: "#/components/parameters/DataSet"
+    get:
+      operationId: getDataSet
+      summary: The status of a data set.
+      parameters:
+        - { name: blobs, in: query, description: 1 adds `blobs`., schema: { enum: [0, 1] } }
+      responses:
+        "200":
+          description: The status.
+          content: { application/json: { schema: { $ref: "#/components/schemas/DataSet" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteDataSet
+      summary: Deletes a data set. Answers 409 while a run needs it.
+      description: Prefer the ID, since a delayed request for a name could delete a later import.
+      responses:
+        "200":
+          description: It is deleted.
+          content:
+            application/json:
+              schema: { type: object, properties: { deleted: { const: true } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/data-sets/{data_set}/blobs:
+    parameters:
+      - $ref: "#/components/parameters/DataSet"
+    post:
+      operationId: storeDataSetBlobs
+      summary: Has storage nodes copy, hash and keep blobs that they or this node have.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [blobs]
+              properties:
+                blobs: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/Blob" } }
+      responses:
+        "200":
+          description: Upload those in `missing` to this node, and repeat the request.
+          content: { application/json: { schema: { $ref: "#/components/schemas/MissingBlobs" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/data-sets/{data_set}/blobs/{sha256}:
+    parameters:
+      - $ref: "#/components/parameters/DataSet"
+      - $ref: "#/components/parameters/Sha256"
+    get:
+      operationId: downloadDataSetBlob
+      summary: An array, an index or a part of the data set.
+      responses:
+        "200":
+          description: The bytes, verified against the digest.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/data-sets/{data_set}/content:
+    parameters:
+      - $ref: "#/components/parameters/DataSet"
+    put:
+      operationId: completeDataSet
+      summary: Completes an import. Answers 409 if the data set has other content.
+      description: >
+        `sha256` names an upload to this node: a JSON object with `description`, any object of up to
+        256 KiB, and `blobs`, up to 65,536 elements as in storeDataSetBlobs.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sha256]
+              properties:
+                sha256: { $ref: "#/components/schemas/Sha256" }
+      responses:
+        "200":
+          description: It is complete, unless `missing` lists blobs that must be stored first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/MissingBlobs" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/models/{model_name}:
     parameters:
       - { name: model_name, in: path, required: true, schema: { type: string } }
@@ -483,6 +597,8 @@ components:
   securitySchemes:
     bearerToken: { type: http, scheme: bearer }
   parameters:
+    DataSet:
+      { name: data_set, in: path, required: true, description: A name or an ID., schema: { type: string } }
     RunId:
       { name: run_id, in: path, required: true, schema: { $ref: "#/components/schemas/RunId" } }
     Sha256:
@@ -518,6 +634,37 @@ components:
       properties:
         code: { type: string }
         message: { type: string }
+    Blob:
+      type: object
+      required: [sha256, size_bytes]
+      properties:
+        sha256: { $ref: "#/components/schemas/Sha256" }
+        size_bytes: { type: integer }
+    MissingBlobs:
+      type: object
+      required: [missing]
+      properties:
+        missing: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
+    DataSet:
+      type: object
+      description: One whose record cannot be read has only the required fields.
+      required: [data_set_id, state]
+      properties:
+        data_set_id: { $ref: "#/components/schemas/RunId" }
+        name: { type: string }
+        owner: { type: string }
+        state: { enum: [incomplete, complete, unavailable, damaged, lost] }
+        temporary: { type: boolean }
+        created_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        copies: { type: integer }
+        blob_count: { type: integer }
+        size_bytes: { type: integer, description: Of one copy; 0 while it is incomplete. }
+        degraded_blob_count: { type: integer, description: Blobs that await further copies. }
+        unavailable_blob_count: { type: integer, description: Blobs that no live storage node has. }
+        unavailable_sha256s: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
+        run_ids: { type: array, items: { $ref: "#/components/schemas/RunId" } }
+        description: { type: object, additionalProperties: true }
+        blobs: { type: array, items: { $ref: "#/components/schemas/Blob" } }
     Health:
       type: object
       required: [status]
@@ -635,6 +782,11 @@ components:
           items: { type: string }
           description: The keys of `model`, such as `rate` or `inputs.target`, that the model need not read. A run's job lists the unread ones.
         inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
+        data_set_ids:
+          type: array
+          description: The data sets that have every part of the job's series. Otherwise upload the parts.
+          maxItems: 16
+          items: { $ref: "#/components/schemas/RunId" }
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
         cpu_class:
           type: string
@@ -667,12 +819,15 @@ components:
               maxProperties: 800
               additionalProperties:
                 type: object
-                required: [shape, sha256]
+                description: An array with `sha256`, or a series with the two keys of its index.
+                required: [shape]
                 additionalProperties: false
                 properties:
                   shape:
                     { type: array, minItems: 1, maxItems: 4, items: { type: integer, minimum: 1 } }
                   sha256: { $ref: "#/components/schemas/Sha256" }
+                  index_sha256: { $ref: "#/components/schemas/Sha256" }
+                  index_size_bytes: { type: integer }
           additionalProperties: { $ref: "#/components/schemas/Parameter" }
         scheme:
           type: object

@@ -18,7 +18,7 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, Demand, RunStatus
+from parareal.records import AcceptedSlice, DataSet, Demand, RunStatus
 from parareal.run import Run
 
 __all__ = [
@@ -26,6 +26,7 @@ __all__ = [
     "Client",
     "ClusterUnavailableError",
     "ConfigurationError",
+    "DataSet",
     "Demand",
     "PararealError",
     "RefusedError",

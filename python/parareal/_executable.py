@@ -63,7 +63,7 @@ class Executable:
             if value is not None and value is not False
         ]
         process = subprocess.run(
-            [path, command, "--json", *arguments, "--", operand],
+            [path, *command.split(), "--json", *arguments, "--", operand],
             stdin=subprocess.DEVNULL,
             capture_output=True,
             encoding="utf-8",

@@ -1,10 +1,13 @@
 """Conversion of a job that is given as a mapping."""
 
+import contextlib
 import getpass
 import json
 import os
 import re
-from collections.abc import Mapping
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 from parareal.errors import RefusedError
@@ -47,6 +50,18 @@ def format_job_file(job: dict[str, Any]) -> str:
         f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key))}\n"
         for key, value in job.items()
     )
+
+
+@contextlib.contextmanager
+def open_job_file(job: Mapping[str, object] | str | os.PathLike[str]) -> Iterator[Path]:
+    """Yields the path of `job`, which for a mapping is that of a temporary file."""
+    if not isinstance(job, Mapping):
+        yield Path(job).absolute()
+        return
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "job.toml")
+        path.write_text(format_job_file(normalize_job(job)), encoding="utf-8")
+        yield path
 
 
 def _resolve_paths(value: object, dotted_key: str) -> object:

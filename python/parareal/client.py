@@ -2,20 +2,20 @@
 
 import json
 import os
-import tempfile
 import uuid
 from collections.abc import Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 from parareal._config import read_config
 from parareal._executable import Executable, get_executable_name
-from parareal._jobs import format_job_file, names_plugin, needs_executable, normalize_job
+from parareal._jobs import names_plugin, needs_executable, normalize_job, open_job_file
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
-from parareal.records import Demand, RunStatus
+from parareal.records import DataSet, Demand, RunStatus
 from parareal.run import Run
 
 # A submission waits for its model to be created, for up to 120 s, possibly behind others.
@@ -86,6 +86,37 @@ class Client:
         """Returns the solve slots that the queue can use, or that it needs to end by `deadline`."""
         query = f"?deadline_at_ms={round(1000 * deadline.timestamp())}" if deadline else ""
         return Demand.parse_json(self._transport.request_json("GET", f"/v1/cluster/demand{query}"))
+    def import_inputs(
+        self,
+        job: Mapping[str, object] | str | os.PathLike[str],
+        *,
+        name: str,
+        copies: int | None = None,
+    ) -> DataSet:
+        """Converts and stores the job's input files, for jobs with model.inputs.data_set = `name`.
+
+        Repeating the call resumes an interrupted import, and repairs a damaged data set.
+
+        Args:
+            job: As in `submit_job`. It needs only the table `model`.
+            name: Of the data set.
+            copies: Of each part, on storage nodes. Default: 3.
+        """
+        with open_job_file(job) as path:
+            options = {"name": name, "copies": copies}
+            (status,) = self._executable.run_command("input import", str(path), options)
+        return DataSet.parse_json(status)
+
+    def list_data_sets(self) -> list[DataSet]:
+        """Returns all data sets, oldest first."""
+        data_sets = self._transport.request_json("GET", "/v1/data-sets")["data_sets"]
+        return [DataSet.parse_json(data_set) for data_set in data_sets]
+
+    def delete_data_set(self, name: str) -> None:
+        """Deletes the data set with this name or ID. It is refused while a run needs it."""
+        # A delayed request for the name could delete a data set that is imported later.
+        status = self._transport.request_json("GET", f"/v1/data-sets/{quote(name, safe='')}")
+        self._transport.request_json("DELETE", f"/v1/data-sets/{status['data_set_id']}")
 
     def _submit_runs(
         self,
@@ -128,9 +159,7 @@ class Client:
             self._executable.is_installed()
             and (names_plugin(job) or (request_id is None and self._has_dead_node()))
         ):
-            with tempfile.TemporaryDirectory() as directory:
-                path = Path(directory, "job.toml")
-                path.write_text(format_job_file(job), encoding="utf-8")
+            with open_job_file(job) as path:
                 return self._submit_file(path, request_id, allows_ensemble)
         request_id = request_id or str(uuid.uuid4())
         body = json.dumps({"request_id": request_id, "job": job}).encode()

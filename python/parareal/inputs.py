@@ -1,13 +1,12 @@
 """The report on a job's input files."""
 
 import os
-import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from parareal._executable import Executable, get_executable_name
-from parareal._jobs import format_job_file, normalize_job
+from parareal._jobs import open_job_file
 
 
 def inspect_inputs(
@@ -22,14 +21,9 @@ def inspect_inputs(
     Args:
         job: As in `Client.submit_job`.
         member: The index of a member of the job's ensemble. Default: 0.
-        config: As in `Client`. Only a job that continues a run needs a cluster.
+        config: As in `Client`. Only a job that continues a run or names a data set needs a cluster.
         executable: As in `Client`.
     """
     program = Executable(get_executable_name(executable), Path(config) if config else None)
-    with tempfile.TemporaryDirectory() as directory:
-        if isinstance(job, Mapping):
-            path = Path(directory, "job.toml")
-            path.write_text(format_job_file(normalize_job(job)), encoding="utf-8")
-        else:
-            path = Path(job)
+    with open_job_file(job) as path:
         return program.run_command("inputs", str(path), {"member": member}, allows_refusal=True)[0]

@@ -99,3 +99,34 @@ class AcceptedSlice:
             holders=tuple(document["holders"]),
             holder_urls=tuple(document["holder_urls"]),
         )
+
+
+@dataclass(frozen=True, slots=True)
+class DataSet:
+    """Imported inputs. If their record cannot be read, only the ID and the state are set."""
+
+    data_set_id: str
+    name: str
+    owner: str
+    state: Literal["incomplete", "complete", "unavailable", "damaged", "lost"]
+    copies: int
+    size_bytes: int
+    """Of one copy."""
+    degraded_blob_count: int
+    run_ids: tuple[str, ...]
+    """The runs that need the data set."""
+    created_at: datetime | None
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            data_set_id=document["data_set_id"],
+            name=document.get("name", ""),
+            owner=document.get("owner", ""),
+            state=document["state"],
+            copies=document.get("copies", 0),
+            size_bytes=document.get("size_bytes", 0),
+            degraded_blob_count=document.get("degraded_blob_count", 0),
+            run_ids=tuple(document.get("run_ids", ())),
+            created_at=_parse_time(document.get("created_at_ms")),
+        )

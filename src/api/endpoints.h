@@ -39,6 +39,9 @@ using Endpoint = Result<void>(Service& service, const Request& request, const Re
 
 // job_endpoints.cpp
 Endpoint submit_run, plan_jobs, renew_uploads, download_upload;
+// data_set_endpoints.cpp
+Endpoint list_data_sets, open_data_set, get_data_set, delete_data_set, store_data_set_blobs,
+    complete_data_set, download_data_set_blob;
 // model_endpoints.cpp
 Endpoint get_registered_model, attach_model;
 // run_endpoints.cpp

@@ -14,6 +14,7 @@
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "job/own_parts.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
@@ -96,6 +97,7 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
   const auto divergence_error = std::make_shared<std::string>();
   const auto handle_jobs = [&service, submission, divergence_error](std::vector<pb::Job> jobs) {
     Result<void> checked = consume_job_conditions(jobs.front());
+    if (checked) checked = check_own_parts(jobs.front(), jobs.front().input_parts_size());
     if (checked && !divergence_error->empty() && !submission.inherits_currents)
       checked = make_error(ErrorCode::kInvalidArgument, "{}", *divergence_error);
     refuse_new_run(service, submission, checked, [&service, submission, jobs] {

@@ -7,6 +7,7 @@
 #include "api/cpu_class_choice.h"
 #include "api/limits.h"
 #include "api/node_client.h"
+#include "api/series_parts.h"
 #include "job/job_conditions.h"
 #include "scheme/selection/model_id.h"
 
@@ -125,10 +126,16 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    complete_job_problem(backend_, batch->jobs[batch->completed_count],
-                         [this, batch](Result<CompletedProblem> problem) {
-                           handle_result(batch, std::move(problem));
-                         });
+    const auto handle_problem = [this, batch](Result<CompletedProblem> problem) {
+      if (!problem) return handle_result(batch, std::move(problem));
+      resolve_series_parts(backend_, batch->jobs[batch->completed_count],
+                           [this, batch, problem](Result<pb::Job> job) {
+                             if (!job) return handle_result(batch, job.error());
+                             batch->jobs[batch->completed_count] = *std::move(job);
+                             handle_result(batch, problem);
+                           });
+    };
+    complete_job_problem(backend_, batch->jobs[batch->completed_count], handle_problem);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "common/input_parts.h"
+
 namespace parareal::api {
 
 void send_node_request(Backend& backend, const pb::ClientRequest& request,
@@ -20,6 +22,21 @@ void get_cluster_status(Backend& backend, Callback<pb::ClusterStatus> callback) 
                       if (!response) return callback(response.error());
                       callback(std::move(*response->mutable_cluster()));
                     });
+}
+
+void read_upload(Backend& backend, const Digest& digest, size_t max_size_bytes,
+                 const std::string& description, const Callback<std::string>& callback) {
+  backend.read_blob(digest, max_size_bytes + 1, [=](const Result<BlobContent>& content) {
+    if (content && content->size_bytes > max_size_bytes) {
+      return callback(make_error(ErrorCode::kInvalidArgument, "{} exceeds the limit of {} bytes",
+                                 description, max_size_bytes));
+    }
+    std::string bytes(content ? content->size_bytes : 0, '\0');
+    if (content && content->read_next(std::as_writable_bytes(std::span(bytes))))
+      return callback(std::move(bytes));
+    callback(make_error(ErrorCode::kInvalidArgument, "{} with sha256={} {}", description,
+                        format_hex(digest), kMissingInputDescription));
+  });
 }
 
 int64_t get_unix_time_ms() {

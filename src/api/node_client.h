@@ -17,6 +17,10 @@ void send_node_request(Backend& backend, const pb::ClientRequest& request,
 
 void get_cluster_status(Backend& backend, Callback<pb::ClusterStatus> callback);
 
+// Reads a blob that a client has uploaded to this node. `description` names it in errors.
+void read_upload(Backend& backend, const Digest& digest, size_t max_size_bytes,
+                 const std::string& description, const Callback<std::string>& callback);
+
 int64_t get_unix_time_ms();
 // Saturates at a time that JSON clients still represent exactly.
 int64_t add_seconds(int64_t unix_time_ms, double duration_s);

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "api/status_json.h"
+#include "common/data_set_limits.h"
 #include "common/limits.h"
+#include "job/own_parts.h"
 #include "job/scheme_json.h"
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/runs/storage_estimate.h"
@@ -57,15 +59,22 @@ json format_planned_job(const pb::Job& job, const RunForecast& run) {
 }
 
 // Each holder of a run's record stores its inputs and its bundle, but a node stores a blob once.
+// The parts of existing data sets need no further space.
 int64_t estimate_job_blob_bytes(std::span<const ForecastInput> inputs, int node_count) {
-  std::map<std::pair<Digest, int64_t>, int> job_counts;
+  std::map<std::pair<Digest, int64_t>, int> copy_counts;
   for (const ForecastInput& input : inputs) {
-    for (const JobBlob& entry : list_job_blobs(input.job))
-      ++job_counts[{entry.blob.digest(), entry.blob.size_bytes()}];
+    pb::Job job = input.job;
+    if (!check_own_parts(job, job.input_parts_size())) {  // They need a new data set.
+      for (const pb::ModelInput& part : std::exchange(*job.mutable_input_parts(), {}))
+        copy_counts.try_emplace({part.blob().digest(), part.blob().size_bytes()},
+                                kDefaultPartCopyCount);
+    }
+    for (const JobBlob& entry : list_job_blobs(job))
+      copy_counts[{entry.blob.digest(), entry.blob.size_bytes()}] += kMaxRecordHolderCount;
   }
   int64_t size_bytes = 0;
-  for (const auto& [blob, job_count] : job_counts)
-    size_bytes += blob.second * std::min(node_count, job_count * kMaxRecordHolderCount);
+  for (const auto& [blob, copy_count] : copy_counts)
+    size_bytes += blob.second * std::min(node_count, copy_count);
   return size_bytes;
 }
 

@@ -35,6 +35,8 @@ void add_commands(Command& root) {
   add_model_check_command(model);
   add_model_bundle_command(model);
   add_model_attach_command(model);
+
+  add_input_commands(root);
 }
 
 }  // namespace

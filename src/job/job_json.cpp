@@ -8,10 +8,12 @@
 #include <utility>
 
 #include "common/cpu_class.h"
+#include "common/data_set_limits.h"
 #include "common/digest.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "job/bundle_json.h"
+#include "job/data_set_name.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "job/slice_selector.h"
@@ -215,6 +217,19 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
   }
 }
 
+void read_data_set_ids(JsonReader& reader, pb::Job& job) {
+  const json* ids = reader.get_value("data_set_ids");
+  if (ids == nullptr) return;
+  const auto is_id = [](const json& id) {
+    return id.is_string() && is_data_set_id(id.get<std::string>());
+  };
+  if (!ids->is_array() || ids->size() > kMaxJobDataSetCount || !std::ranges::all_of(*ids, is_id)) {
+    return reader.refuse_value(
+        "data_set_ids", fmt::format("an array of at most {} data set IDs", kMaxJobDataSetCount));
+  }
+  for (const json& id : *ids) job.add_data_set_ids(id.get<std::string>());
+}
+
 void read_conditions(JsonReader& reader, pb::Job& job) {
   constexpr int kClientFormat = 2;  // See format_job_details.
   std::ignore = reader.get_integer("min_client_format", 1, kClientFormat, 1);
@@ -289,6 +304,7 @@ Result<pb::Job> parse_job(const json& document) {
   job.set_is_sampling_explicit(document.contains(json::json_pointer("/output/sampling")));
   read_predecessor(reader, job);
   read_conditions(reader, job);
+  read_data_set_ids(reader, job);
   read_cost(reader.get_object("cost"), job);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -322,6 +338,7 @@ json format_job(const pb::Job& job) {
   }
   if (!problem.model().optional_keys().empty())
     document["optional_model_keys"] = problem.model().optional_keys();
+  if (!job.data_set_ids().empty()) document["data_set_ids"] = job.data_set_ids();
   if (job.inherits_output()) document["inherits_output"] = true;
   if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;

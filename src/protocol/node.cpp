@@ -4,6 +4,7 @@
 #include "common/run_id.h"
 #include "protocol/client/client_service.h"
 #include "protocol/client/copy_releaser.h"
+#include "protocol/client/data_set_maintainer.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/gangs/slot_lease_table.h"
@@ -102,6 +103,7 @@ struct Node::Components {
     work_handover.handle_tick();
     records.handle_tick();
     if (!runtime.is_compute_node()) releaser.handle_tick();
+    data_sets.handle_tick();
     departures.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
     if (pause > Duration(0)) last_sweep_time = runtime.get_time();
@@ -180,6 +182,7 @@ struct Node::Components {
   ClientService clients;
   WorkHandover work_handover{context, exchange, scheduler, leaders, slices};
   CopyReleaser releaser{context, blobs};
+  DataSetMaintainer data_sets{context, records};
   DepartureService departures{context, blobs, records};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;

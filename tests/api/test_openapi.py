@@ -134,6 +134,27 @@ def exercise_cancelled_run(api):
     assert api.call("cancelRun", run_id=run_id)["state"] == "cancelled"
 
 
+def exercise_data_set(api: DocumentedApi) -> None:
+    def upload_blob(content: bytes) -> str:
+        sha256 = hashlib.sha256(content).hexdigest()
+        api.call("uploadBlob", content, sha256=sha256)
+        return sha256
+
+    key = {"data_set": api.call("openDataSet", {"name": "openapi"})["data_set_id"]}
+    blob = {"sha256": hashlib.sha256(b"a part").hexdigest(), "size_bytes": 6}
+    content = {"sha256": upload_blob(json.dumps({"description": {}, "blobs": [blob]}).encode())}
+    assert api.call("storeDataSetBlobs", {"blobs": [blob]}, **key)["missing"] == [blob["sha256"]]
+    upload_blob(b"a part")
+    assert api.call("completeDataSet", content, **key)["missing"] == [blob["sha256"]]
+    assert api.call("storeDataSetBlobs", {"blobs": [blob]}, **key)["missing"] == []
+    assert api.call("completeDataSet", content, **key)["missing"] == []
+    assert api.call("getDataSet", query={"blobs": 1}, data_set="openapi")["blobs"] == [blob]
+    assert api.call("downloadDataSetBlob", sha256=blob["sha256"], **key) == b"a part"
+    assert "openapi" in [entry["name"] for entry in api.call("listDataSets")["data_sets"]]
+    api.call("deleteDataSet", **key)
+    api.call("getDataSet", data_set="openapi", expected_status=404)
+
+
 def exercise_plugin_run(api):
     bundle = {"sha256": api.call("getRegisteredModel", model_name="cooling")["sha256"]}
     api.call("getRegisteredModel", model_name="absent", expected_status=400)
@@ -159,6 +180,7 @@ def test_every_operation_answers_as_documented(api):
     exercise_complete_run(api)
     exercise_cancelled_run(api)
     exercise_plugin_run(api)
+    exercise_data_set(api)
     assert api.successful_operations == OPERATIONS.keys()
 
 

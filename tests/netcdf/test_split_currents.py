@@ -9,9 +9,9 @@ import pytest
 from support.harness import compute_digests, format_toml, wait_until
 from support.netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, solve_job
 
-# A part holds 64 daily records of 2^15 cells, so part 2 starts on 9 May and part 3 on 12 July.
+# A part holds 16 daily records of 2^15 cells.
 RECORD_COUNT = 520
-FULL_PART_COUNT = 2 * 8  # Of the currents and of their potential.
+FULL_PART_COUNT = 32
 REGION = {"longitude": [0, 64], "latitude": [-32, 32], "resolution_degrees": 2}
 
 
@@ -39,7 +39,7 @@ def list_full_parts(node):
     paths = []
     for path in Path(node["data_directory"]).rglob("[0-9a-f]" * 64):
         with contextlib.suppress(FileNotFoundError):
-            paths += [path] if path.stat().st_size == 8 << 21 else []
+            paths += [path] if path.stat().st_size == 4 << 20 else []
     return paths
 
 
@@ -81,11 +81,11 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
     cluster.wait_for_slices(first_id, 1)
     corrupt_parts(cluster.nodes[0])
     cluster.run("wait", first_id)
-    # The other nodes have part 0, and at most the parts 1 to 3 that the run's steps reach.
+    # The other nodes have only parts that the run's 70 days reach.
     part_counts = sorted(len(list_full_parts(node)) for node in cluster.nodes[2:])
     assert part_counts[2] == FULL_PART_COUNT
-    assert 2 < part_counts[1] <= 2 * 4
-    # The inherited velocity_rates would be too low for this diffusivity, and be refused.
+    assert 0 < part_counts[1] <= 6
+    # The inherited summary of the currents must hold for any diffusivity.
     diffusive_model = {"horizontal_diffusivity_m2_s": 20000}
     cluster.run("plan", write_job(continue_from=first_id, model=diffusive_model))
     # Both members inherit the parts, of which this node lacks some.
@@ -111,7 +111,6 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
 
 
 def test_split_temperatures_and_fluxes_give_the_bits_of_unsplit_ones(tmp_path):
-    # A part holds 512 surface records of 2^12 columns, so part 1 starts in May 2020.
     days = np.datetime64("2019-01-01T12") + 24 * np.arange(4110)
     values = np.random.default_rng(2).uniform(5, 25, len(days))
     make_records(days, values).to_netcdf(tmp_path / "input.nc")

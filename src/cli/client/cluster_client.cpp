@@ -122,6 +122,29 @@ Result<nlohmann::json> ClusterClient::call(const std::string& method, const std:
   return document;
 }
 
+Result<std::string> ClusterClient::download_blob(const std::string& owner_target,
+                                                 const Digest& digest) {
+  const HttpRequest request{.target = owner_target + "/blobs/" + format_hex(digest)};
+  Result<std::string> bytes = std::string();
+  RETURN_IF_ERROR(retry_on_nodes([&](const std::string& node_url) -> Result<void> {
+    bytes = send_to_node(node_url, request);
+    RETURN_IF_ERROR(bytes);
+    if (compute_digest(*bytes) == digest) return {};
+    return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
+                      request.target);
+  }));
+  return bytes;
+}
+
+Result<void> ClusterClient::upload_blob(const std::string& node_url, const Digest& digest,
+                                        std::span<const std::byte> bytes) const {
+  RETURN_IF_ERROR(send_to_node(node_url, {.method = "PUT",
+                                          .target = "/v1/blobs/" + format_hex(digest),
+                                          .body = bytes,
+                                          .content_type = "application/octet-stream"}));
+  return {};
+}
+
 Result<std::string> ClusterClient::send_to_node(const std::string& node_url,
                                                 const HttpRequest& request) const {
   Result<HttpResponse> response = send_http_request(node_url, config_.credentials, request);

@@ -11,6 +11,7 @@
 
 #include "cli/client/client_config.h"
 #include "cli/support/stopwatch.h"
+#include "common/digest.h"
 
 namespace parareal::cli {
 
@@ -42,11 +43,16 @@ class ClusterClient {
   Result<nlohmann::json> call(const std::string& method, const std::string& target,
                               const nlohmann::json& body = nullptr);
 
+  // With failover. `owner_target` is the path of a run or data set. The result has the digest.
+  Result<std::string> download_blob(const std::string& owner_target, const Digest& digest);
+
   // One attempt on one node. An HTTP error status becomes the corresponding Error.
   Result<std::string> send_to_node(const std::string& node_url, const HttpRequest& request) const;
   Result<nlohmann::json> call_node(const std::string& node_url, const std::string& method,
                                    const std::string& target,
                                    const nlohmann::json& body = nullptr) const;
+  Result<void> upload_blob(const std::string& node_url, const Digest& digest,
+                           std::span<const std::byte> bytes) const;
 
  private:
   // The nodes in the order in which to try them: those that failed recently come last.

@@ -121,16 +121,7 @@ Result<std::vector<double>> RemoteRun::download_blob(
 }
 
 Result<std::string> RemoteRun::download_bytes(const Digest& digest) const {
-  const HttpRequest request{.target = get_target() + "/blobs/" + format_hex(digest)};
-  Result<std::string> bytes = std::string();
-  RETURN_IF_ERROR(client_->retry_on_nodes([&](const std::string& node_url) -> Result<void> {
-    bytes = client_->send_to_node(node_url, request);
-    RETURN_IF_ERROR(bytes);
-    if (compute_digest(*bytes) == digest) return {};
-    return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
-                      request.target);
-  }));
-  return bytes;
+  return client_->download_blob(get_target(), digest);
 }
 
 Result<nlohmann::json> RemoteRun::cancel() const {

@@ -31,6 +31,16 @@ json make_run_report(const RecoveredRun& run) {
           {"has_other_job", run.has_other_job}};
 }
 
+json make_data_set_report(const RecoveredRun& record) {
+  const pb::DataSet& data_set = record.value.definition().data_set();
+  const char* state = record.missing_input_count > 0 ? "damaged" : "complete";
+  if (!data_set.has_content()) state = record.value.has_definition() ? "incomplete" : "lost";
+  return {{"data_set_id", record.value.summary().run_id()},
+          {"name", data_set.name()},
+          {"state", state},
+          {"missing_blob_count", record.missing_input_count}};
+}
+
 std::vector<std::string> list_findings(const json& run) {
   std::vector<std::string> findings;
   if (run.at("is_reopened")) findings.emplace_back("its outcome is lost, so it runs again");
@@ -79,11 +89,15 @@ json make_recovery_report(const RecoveryPlan& plan,
   json report{{"cluster_id", format_cluster_id(plan.identity.id())},
               {"absent_nodes", plan.absent_names},
               {"runs", json::array()},
+              {"data_sets", json::array()},
               {"lost_runs", json::array()}};
   for (const auto& inventory : inventories) report["nodes"].push_back(make_node_report(inventory));
   int deleted_count = 0;
   for (const RecoveredRun& run : plan.runs) {
-    if (run.value.summary().is_deleted()) {
+    if (run.value.summary().is_data_set()) {
+      if (!run.value.summary().is_deleted())
+        report["data_sets"].push_back(make_data_set_report(run));
+    } else if (run.value.summary().is_deleted()) {
       ++deleted_count;
     } else if (run.value.has_definition()) {
       report["runs"].push_back(make_run_report(run));
@@ -119,6 +133,12 @@ std::string format_recovery_report(const json& report) {
                                  report.at("lost_runs").size());
   if (const std::vector<std::string> run_ids = report.at("lost_runs"); !run_ids.empty()) {
     text += fmt::format("\nNo directory has the records of: {}.", fmt::join(run_ids, ", "));
+  }
+  for (const json& data_set : report.at("data_sets")) {
+    const std::string state = data_set.at("state");
+    text += fmt::format("\nData set {} is {}{}.",
+                        data_set.at(state == "lost" ? "data_set_id" : "name").dump(), state,
+                        state == "complete" ? "" : "; repeat its import");
   }
   if (const std::vector<std::string> names = report.at("absent_nodes"); !names.empty()) {
     text += fmt::format(

@@ -4,22 +4,12 @@
 #include "cli/commands/commands.h"
 #include "cli/jobs/job_file.h"
 #include "cli/support/console.h"
+#include "netcdf/input/input_report.h"
 
 namespace parareal::cli {
 namespace {
 
 using nlohmann::json;
-
-json describe_missing_key(const netcdf::InputError& error) {
-  json choices = json::array();
-  for (const netcdf::KeyChoice& choice : error.choices) {
-    choices.push_back({{"table", choice.table},
-                       {"key", choice.key},
-                       {"value", json::parse(choice.value)},
-                       {"effect", choice.effect}});
-  }
-  return {{"cause", error.message}, {"choices", choices}, {"remedy", error.remedy}};
-}
 
 struct InputsCommand {
   Connection connection;
@@ -41,7 +31,7 @@ struct InputsCommand {
     json report{{"inputs", json::object()}, {"missing_keys", json::array()}, {"text", text}};
     report.update(job->input_report);
     for (const netcdf::InputError& error : job->missing_keys)
-      report["missing_keys"].push_back(describe_missing_key(error));
+      report["missing_keys"].push_back(netcdf::describe_missing_key(error));
     print_result(report, text);
     if (job->missing_keys.empty()) return ExitCode::kSuccess;
     return job->attribute_error(netcdf::refuse_missing_keys(job->missing_keys, {}));

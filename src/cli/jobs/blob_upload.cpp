@@ -3,6 +3,7 @@
 #include <set>
 
 #include "bundle/packing/bundle_builder.h"
+#include "cli/jobs/temporary_data_sets.h"
 #include "cli/jobs/upload_renewer.h"
 #include "common/input_parts.h"
 
@@ -21,11 +22,31 @@ struct LocalBlob {
   std::function<Result<void>(const ByteSink&)> send_bytes;
 };
 
+void add_series_blobs(const LoadedJob& job, const pb::Blob& index,
+                      std::map<std::string, LocalBlob>& blobs) {
+  std::map<Digest, int64_t> sizes_bytes;
+  if (job.job.data_set_ids().empty() && !needs_temporary_data_set(job))
+    sizes_bytes = job.series.at(index.digest())->part_sizes_bytes;
+  sizes_bytes[index.digest()] = index.size_bytes();
+  for (const auto& [digest, size_bytes] : sizes_bytes) {
+    const auto send_blob = [&job, digest = digest](const ByteSink& send) -> Result<void> {
+      const Result<std::string> bytes = job.load_blob(digest);
+      RETURN_IF_ERROR(bytes);
+      return send(std::as_bytes(std::span(*bytes)));
+    };
+    blobs.insert({format_hex(digest), {size_bytes, send_blob}});
+  }
+}
+
 // By hexadecimal digest. The results refer to `jobs`.
 std::map<std::string, LocalBlob> list_local_blobs(std::span<const LoadedJob> jobs) {
   std::map<std::string, LocalBlob> blobs;
   for (const LoadedJob& job : jobs) {
     for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+      if (input.is_series()) {
+        add_series_blobs(job, input.blob(), blobs);
+        continue;
+      }
       const auto send_input = [&job, &input](const ByteSink& send) -> Result<void> {
         const auto values = job.load_input(input);
         RETURN_IF_ERROR(values);
@@ -65,14 +86,8 @@ Result<void> upload_missing_blobs(const ClusterClient& client, const std::string
   }
   for (const auto& [digest, blob] : blobs) {
     if (!missing_digests->contains(digest)) continue;
-    const auto put_bytes = [&, target = "/v1/blobs/" + digest](auto bytes) -> Result<void> {
-      RETURN_IF_ERROR(client.send_to_node(node_url, {.method = "PUT",
-                                                     .target = target,
-                                                     .body = bytes,
-                                                     .content_type = "application/octet-stream"}));
-      return {};
-    };
-    RETURN_IF_ERROR(blob.send_bytes(put_bytes));
+    RETURN_IF_ERROR(blob.send_bytes(
+        std::bind_front(&ClusterClient::upload_blob, &client, node_url, *parse_digest(digest))));
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "job/json_reader.h"
 #include "netcdf/file/path_pattern.h"
 
 namespace parareal::cli {
@@ -22,10 +23,26 @@ json extract_selection(json& model_table) {
 
 }  // namespace
 
-Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
-                                                    const std::filesystem::path& job_directory,
-                                                    const Reader& read, LoadedJob& job,
-                                                    const netcdf::InputArrays& grid) {
+Result<ConvertedInputs> InputCache::read_data_sets(json& model_table, bool is_ocean) {
+  const Result<std::vector<std::string>> names = extract_data_set_names(model_table);
+  RETURN_IF_ERROR(names);
+  if (names->empty()) return ConvertedInputs{.is_ocean = is_ocean};
+  if (!data_sets_.contains(*names)) {
+    Result<ConvertedInputs> inputs = download_data_sets(connection_, *names);
+    RETURN_IF_ERROR(inputs);
+    data_sets_.emplace(*names, *std::move(inputs));
+  }
+  if (data_sets_.at(*names).is_ocean == is_ocean) return data_sets_.at(*names);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "data set {:?} was imported for {}, whose inputs are converted in another way; "
+                    "import the files with this job's model",
+                    names->front(), is_ocean ? "a plug-in" : "ocean-heat");
+}
+
+Result<ConvertedInputs> InputCache::read_files(json& model_table,
+                                               const std::filesystem::path& job_directory,
+                                               const Reader& read, const json& context,
+                                               LoadedJob& job) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
       // `read` reports an error, with the name of the input.
@@ -34,34 +51,47 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
     }
   }
   json selection = extract_selection(model_table);
-  std::pair key(job_directory, selection);
-  for (const auto& [name, array] : grid) {
-    key.second["grid"][name] = format_hex(compute_digest(array.values));
-  }
+  const std::tuple key(job_directory, format_json(context), format_json(selection));
   if (!entries_.contains(key)) {
-    Result<netcdf::ModelInputs> inputs = read(selection);
+    const json region = selection.value("region", json());
+    LoadedJob owner;
+    SeriesWriter writer(parts_, is_import_, owner);
+    Result<netcdf::ModelInputs> inputs = read(selection, writer);
     RETURN_IF_ERROR(inputs);
-    for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
-      const Result<json> parts =
-          job.add_records(name, array.shape, array.shape[0], std::move(array.values));
-      RETURN_IF_ERROR(parts);
-      selection["inputs"].update(*parts);
-    }
-    share_arrays(job);
-    entries_.emplace(key, Entry{std::move(selection), job.arrays, *std::move(inputs)});
+    for (auto& [name, array] : std::exchange(inputs->arrays, {}))
+      writer.add_array(name, array.shape, std::move(array.values));
+    share_arrays(owner.arrays);
+    entries_.emplace(key, Entry{std::move(selection),
+                                {writer.get_entries(), std::move(owner.arrays),
+                                 std::move(owner.series), *std::move(inputs), region}});
   }
-  const Entry& entry = entries_.at(key);
-  model_table.update(entry.model_table);
-  job.arrays = entry.arrays;
-  job.missing_keys = entry.inputs.missing_keys;
-  job.input_report = entry.inputs.report;
-  return entry.inputs;
+  model_table.update(entries_.at(key).unread_keys);
+  return entries_.at(key).inputs;
 }
 
-void InputCache::share_arrays(LoadedJob& job) {
-  for (auto& [digest, array] : job.arrays) {
+void InputCache::share_arrays(decltype(LoadedJob::arrays)& arrays) {
+  for (auto& [digest, array] : arrays) {
     array = shared_arrays_.try_emplace(digest, array).first->second;
   }
+}
+
+void merge_inputs(const ConvertedInputs& later, ConvertedInputs& inputs) {
+  inputs.entries.update(later.entries);
+  inputs.arrays.insert(later.arrays.begin(), later.arrays.end());
+  inputs.series.insert(later.series.begin(), later.series.end());
+  std::ranges::copy(later.details.missing_keys, std::back_inserter(inputs.details.missing_keys));
+  if (later.entries.contains("initial_temperature"))
+    inputs.details.initial_date = later.details.initial_date;
+  merge_input_reports(later.details.report, inputs.details.report);
+  if (!later.region.is_null()) inputs.region = later.region;
+}
+
+void apply_inputs(const ConvertedInputs& inputs, json& model_table, LoadedJob& job) {
+  if (!inputs.entries.empty()) model_table["inputs"] = inputs.entries;
+  job.arrays = inputs.arrays;
+  job.series = inputs.series;
+  job.missing_keys = inputs.details.missing_keys;
+  job.input_report = inputs.details.report;
 }
 
 }  // namespace parareal::cli

@@ -1,42 +1,53 @@
-// Reads the NetCDF inputs of a batch of jobs, once for all jobs that select the same fields.
+// Reads the inputs of a batch of jobs, once for all jobs that select the same fields or data sets.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "cli/jobs/loaded_job.h"
-#include "netcdf/input/model_inputs.h"
+#include "cli/jobs/data_set_inputs.h"
+#include "cli/jobs/series_writer.h"
 
 namespace parareal::cli {
 
 class InputCache {
  public:
   // Receives the keys name, inputs and region of a [model] table, and removes those that it reads.
-  using Reader = std::function<Result<netcdf::ModelInputs>(nlohmann::json& selection)>;
+  using Reader =
+      std::function<Result<netcdf::ModelInputs>(nlohmann::json& selection, SeriesWriter& series)>;
 
-  // Adds the arrays, the missing keys and the report to `job`, and replaces the file references in
-  // `model_table`, its [model] table, by their digests. The result holds no arrays. `grid` has any
-  // arrays on which `read` depends.
-  Result<netcdf::ModelInputs> read_inputs(nlohmann::json& model_table,
-                                          const std::filesystem::path& job_directory,
-                                          const Reader& read, LoadedJob& job,
-                                          const netcdf::InputArrays& grid = {});
-  // Replaces each array of `job` by an equal one of an earlier job, which saves its memory.
-  void share_arrays(LoadedJob& job);
+  InputCache(Connection& connection, std::shared_ptr<PartStore> parts, bool is_import = false)
+      : connection_(connection), parts_(std::move(parts)), is_import_(is_import) {}
+
+  // Removes model.inputs.data_set from `model_table`, a job's [model] table.
+  Result<ConvertedInputs> read_data_sets(nlohmann::json& model_table, bool is_ocean);
+  // Removes the file references from `model_table`, and adds their paths to `job`. `context` has
+  // everything else on which `read` depends.
+  Result<ConvertedInputs> read_files(nlohmann::json& model_table,
+                                     const std::filesystem::path& job_directory, const Reader& read,
+                                     const nlohmann::json& context, LoadedJob& job);
+  // Replaces each array by an equal one of an earlier job, which saves its memory.
+  void share_arrays(decltype(LoadedJob::arrays)& arrays);
 
  private:
-  using Arrays = decltype(LoadedJob::arrays);
-
   struct Entry {
-    nlohmann::json model_table;  // The selection, with its file references replaced.
-    Arrays arrays;
-    netcdf::ModelInputs inputs;  // Without its arrays.
+    nlohmann::json unread_keys;  // Of the selection.
+    ConvertedInputs inputs;
   };
 
-  // By job directory, grid and selection: the keys of the [model] table that determine the arrays.
-  std::map<std::pair<std::filesystem::path, nlohmann::json>, Entry> entries_;
-  Arrays shared_arrays_;
+  Connection& connection_;
+  const std::shared_ptr<PartStore> parts_;
+  const bool is_import_;
+  // By job directory, context and selection.
+  std::map<std::tuple<std::filesystem::path, std::string, std::string>, Entry> entries_;
+  std::map<std::vector<std::string>, ConvertedInputs> data_sets_;
+  decltype(LoadedJob::arrays) shared_arrays_;
 };
+
+// Adds `later` to `inputs`, in place of the entries with the same names.
+void merge_inputs(const ConvertedInputs& later, ConvertedInputs& inputs);
+
+// Makes `inputs` those of `job` and of its [model] table.
+void apply_inputs(const ConvertedInputs& inputs, nlohmann::json& model_table, LoadedJob& job);
 
 }  // namespace parareal::cli

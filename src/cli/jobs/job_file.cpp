@@ -203,7 +203,8 @@ Result<LoadedJob> inspect_job_file(const fs::path& path, Connection& connection,
   const Result<json> document = read_toml_file(path);
   RETURN_IF_ERROR(document);
   if (document->contains("ensemble")) selection.index = selection.index.value_or(0);
-  Batch batch{.resolver = JobResolver(connection), .allows_missing_keys = true};
+  Batch batch{.resolver = JobResolver(connection, std::make_shared<PartStore>()),
+              .allows_missing_keys = true};
   Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, batch);
   RETURN_IF_ERROR(jobs);
   return std::move(jobs->front());

@@ -23,13 +23,6 @@ std::string get_user_name() {
   return user != nullptr ? user->pw_name : std::to_string(getuid());
 }
 
-Result<void> apply_file_defaults(const fs::path& path, json& document) {
-  document.emplace("name", json::parse(format_json(path.stem().string())));  // As valid UTF-8.
-  document.emplace("owner", get_user_name());
-  document.emplace("model", json::object());
-  return JsonReader(document, "the job").get_object("model").get_result();
-}
-
 Result<std::vector<std::string>> validate_job(ModelRules& rules, const json& given_document,
                                               const json& varied_keys, json& document,
                                               LoadedJob& job) {
@@ -44,6 +37,13 @@ Result<std::vector<std::string>> validate_job(ModelRules& rules, const json& giv
 }
 
 }  // namespace
+
+Result<void> apply_file_defaults(const fs::path& path, json& document) {
+  document.emplace("name", json::parse(format_json(path.stem().string())));  // As valid UTF-8.
+  document.emplace("owner", get_user_name());
+  document.emplace("model", json::object());
+  return JsonReader(document, "the job").get_object("model").get_result();
+}
 
 Result<std::vector<std::string>> JobResolver::resolve_job(json document, const fs::path& path,
                                                           const std::string& request_id,
@@ -79,7 +79,8 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
   Result<std::vector<std::string>> warnings =
       validate_job(rules, given_document, varied_keys, document, job);
   store_input_report(inherited_report, job);
-  inputs_.share_arrays(job);
+  inputs_.share_arrays(job.arrays);
+  assign_data_set_ids(job);
   if (warnings) std::ranges::move(bundle_warnings, std::back_inserter(*warnings));
   return warnings;
 }

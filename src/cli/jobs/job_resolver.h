@@ -1,6 +1,6 @@
 // Turns the document of one job into a LoadedJob, in one pass:
 //   1. Parse `continue_from`, and load the state and the earlier job that it names.
-//   2. Read the input files, on the earlier run's grid.
+//   2. Read the data sets and the input files, on the earlier run's grid.
 //   3. Choose the bundle, and inherit what the document lacks. This follows 2, because it
 //      compares the inputs' digests.
 //   4. Parse and validate the whole job.
@@ -17,10 +17,15 @@
 
 namespace parareal::cli {
 
+// Gives the document of the job file at `path` a name, an owner and a [model] table.
+Result<void> apply_file_defaults(const std::filesystem::path& path, nlohmann::json& document);
+
 // The jobs of one resolver share their converted inputs.
 class JobResolver {
  public:
-  explicit JobResolver(Connection& connection) : connection_(connection) {}
+  explicit JobResolver(Connection& connection,
+                       std::shared_ptr<PartStore> parts = std::make_shared<PartSpool>())
+      : connection_(connection), inputs_(connection, std::move(parts)) {}
 
   // `document` is that of the job file at `path`, or one variant of its ensemble, whose other
   // variants do not share the [model] entries `varied_keys`. `request_id` may be empty. Returns

@@ -1,14 +1,12 @@
 #include "cli/jobs/loaded_job.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "cli/client/run_checks.h"
+#include "cli/jobs/data_set_inputs.h"
 #include "cli/jobs/job_model.h"
 #include "cli/support/local_isolation.h"
-#include "cli/support/parallel.h"
 #include "common/input_parts.h"
-#include "common/limits.h"
 #include "job/job_conditions.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
@@ -20,10 +18,24 @@ namespace parareal::cli {
 namespace {
 
 Result<void> store_input(const pb::ModelInput& input, LoadedJob& job) {
+  if (input.is_series()) return {};
   const auto values = job.load_input(input);
   RETURN_IF_ERROR(values);
   job.arrays.emplace(input.blob().digest(), *values);
   return {};
+}
+
+PartReader make_part_reader(const LoadedJob& job) {
+  return [job](const pb::InputDemand& demand, std::span<std::byte> bytes) -> Result<void> {
+    if (!demand.has_awaited_part()) return {};
+    const Result<std::string> blob = job.load_blob(demand.awaited_part().blob().digest());
+    RETURN_IF_ERROR(blob);
+    if (blob->size() != bytes.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "a part has size_bytes={}; expected {}", blob->size(), bytes.size());
+    }
+    std::ranges::copy(std::as_bytes(std::span(*blob)), bytes.begin());
+    return {};
+  };
 }
 
 Error refuse_model_files(const LoadedJob& job, std::string_view property) {
@@ -57,6 +69,15 @@ Result<std::shared_ptr<const std::vector<double>>> LoadedJob::load_input(
   return std::make_shared<const std::vector<double>>(*std::move(values));
 }
 
+Result<std::string> LoadedJob::load_blob(const Digest& digest) const {
+  for (const auto& [index_digest, input] : series) {
+    if (index_digest == digest) return input->index;
+    if (input->part_sizes_bytes.contains(digest)) return input->read_part(digest);
+  }
+  return make_error(ErrorCode::kNotFound, "no series of the job has the blob sha256={}",
+                    format_hex(digest));
+}
+
 Result<void> LoadedJob::load_all_inputs() {
   for (const pb::ModelInput& input : get_problem().model().inputs()) {
     RETURN_IF_ERROR(store_input(input, *this));
@@ -64,46 +85,19 @@ Result<void> LoadedJob::load_all_inputs() {
   return {};
 }
 
-std::vector<std::span<const double>> LoadedJob::get_inputs() const {
+InputValues LoadedJob::get_inputs() const {
   std::vector<std::span<const double>> inputs;
   for (const pb::ModelInput& input : get_problem().model().inputs()) {
-    inputs.emplace_back(*arrays.at(input.blob().digest()));
+    inputs.emplace_back();
+    if (!input.is_series()) inputs.back() = *arrays.at(input.blob().digest());
   }
-  return inputs;
+  return {inputs, make_part_reader(*this)};
 }
 
 nlohmann::json LoadedJob::add_array(const std::vector<int64_t>& shape, std::vector<double> values) {
   const Digest digest = compute_digest(values);
   arrays[digest] = std::make_shared<const std::vector<double>>(std::move(values));
   return {{"shape", shape}, {"sha256", format_hex(digest)}};
-}
-
-Result<nlohmann::json> LoadedJob::add_records(const std::string& name, std::vector<int64_t> shape,
-                                              int64_t record_count, std::vector<double> values) {
-  if (std::span(values).size_bytes() <= size_t{kMaxBlobSizeBytes}) {
-    return nlohmann::json{{name, add_array(shape, std::move(values))}};
-  }
-  const int64_t record_value_count = std::ssize(values) / record_count;
-  const int64_t record_extent = shape[0] / record_count;
-  const int64_t part_record_count = std::max<int64_t>(kPartValueCount / record_value_count, 1);
-  nlohmann::json entries;
-  std::mutex mutex;
-  const auto add_part = [&](int part_index) -> Result<void> {
-    const int64_t first_index = part_index * part_record_count;
-    const int64_t count = std::min(part_record_count, record_count - first_index);
-    const auto begin = values.begin() + first_index * record_value_count;
-    std::vector<int64_t> part_shape = shape;
-    part_shape[0] = count * record_extent;
-    LoadedJob owner;
-    nlohmann::json entry = owner.add_array(part_shape, {begin, begin + count * record_value_count});
-    const std::lock_guard lock(mutex);
-    entries[format_part_name(name, part_index)] = std::move(entry);
-    arrays.merge(owner.arrays);
-    return {};
-  };
-  RETURN_IF_ERROR(run_in_parallel(static_cast<int>((record_count - 1) / part_record_count + 1),
-                                  get_core_count(), add_part));
-  return entries;
 }
 
 Error LoadedJob::attribute_error(const Error& error) const {
@@ -115,6 +109,7 @@ Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& statu
   RETURN_IF_ERROR(job);
   LoadedJob loaded{"run " + run.get_id(), *std::move(job), {}, {}};
   loaded.part_source = run;
+  RETURN_IF_ERROR(download_series_indexes(run, loaded));
   for (const pb::ModelInput& input : loaded.get_problem().model().inputs()) {
     if (!is_later_part(input.name())) RETURN_IF_ERROR(store_input(input, loaded));
   }
@@ -147,7 +142,7 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
     return {};
   };
   Result<std::unique_ptr<ModelInstance>> instance =
-      ModelInstance::create(**model, job.get_problem(), inputs, read_input);
+      ModelInstance::create(**model, job.get_problem(), {inputs, make_part_reader(job)}, read_input);
   if (!instance) return job.attribute_error(instance.error());
   if (job.get_problem().has_scheme()) {
     const int64_t size_bytes = (*instance)->get_info().value_count * int64_t{sizeof(double)};

@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "cli/client/remote_run.h"
+#include "cli/jobs/series_source.h"
 #include "common/digest.h"
 #include "netcdf/file/input_error.h"
 #include "protocol/job.pb.h"
+#include "scheme/model/input_store.h"
 #include "scheme/model/model_description.h"
 
 namespace parareal {
@@ -54,19 +56,18 @@ struct LoadedJob {
   Connection* validating_cluster = nullptr;
   // Of the nodes with allow_job_code, unless all have it.
   std::vector<std::string> validating_urls{};
+  SeriesSources series{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;
-  // Adds any missing input to `arrays`.
+  // Returns the index or a part of a series. Thread-safe, and retains nothing.
+  Result<std::string> load_blob(const Digest& digest) const;
+  // Adds any missing input to `arrays`, unless it is a series.
   Result<void> load_all_inputs();
-  // In the order of the problem's inputs. Requires all of them in `arrays`.
+  // In the order of the problem's inputs. Requires all of them in `arrays`. A series is empty.
   std::vector<std::span<const double>> get_inputs() const;
   // Stores an array, and returns the entry of model.inputs that refers to it.
   nlohmann::json add_array(const std::vector<int64_t>& shape, std::vector<double> values);
-  // As add_array for input `name`, whose first axis spans `record_count` records. Returns a table
-  // of entries, which has several parts if the array exceeds one blob.
-  Result<nlohmann::json> add_records(const std::string& name, std::vector<int64_t> shape,
-                                     int64_t record_count, std::vector<double> values);
   // Prefixes the message with `source`.
   Error attribute_error(const Error& error) const;
 };

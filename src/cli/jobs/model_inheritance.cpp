@@ -41,13 +41,10 @@ Result<void> keep_repeated_inputs(const ModelRules& rules, const json& inputs,
   pb::ModelSpecification& model = *earlier_job.job.mutable_problem()->mutable_model();
   KeySet missing_names;
   for (pb::ModelInput& input : std::exchange(*model.mutable_inputs(), {})) {
-    const std::string name = input.name();
-    if (inputs.contains(name)) {
-      *model.add_inputs() = std::move(input);
-    } else if (rules.is_given_input(name)) {
-      missing_names.insert(name);
-    }
+    missing_names.insert(rules.find_unrepeated_input(input.name(), inputs));
+    if (inputs.contains(input.name())) *model.add_inputs() = std::move(input);
   }
+  missing_names.erase("");
   if (missing_names.empty()) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "model.inputs lacks {}, which the job of {} has; expected its [model.inputs] "
@@ -61,6 +58,7 @@ Result<void> inherit_model(const ModelRules& rules, const LoadedJob& earlier_job
   if (document["model"]["name"] != earlier_table.at("name"))
     return refuse_keys({"name"}, earlier_job, "model");
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
+  job.series.insert(earlier_job.series.begin(), earlier_job.series.end());
   job.part_source = earlier_job.part_source;
   return rules.inherit_keys(earlier_job, earlier_table, document, job);
 }

@@ -45,15 +45,25 @@ KeySet list_keys(const json& table) {
 // Only the plug-in itself knows what its keys and inputs mean.
 class PluginRules : public ModelRules {
  public:
-  Result<void> read_inputs(const ContinuationSource&, const std::optional<LoadedJob>&,
-                           const std::filesystem::path& job_directory, InputCache& cache,
-                           json& document, LoadedJob& job) const override {
-    const auto read = [&](json& table) { return netcdf::read_plain_inputs(table, job_directory); };
-    RETURN_IF_ERROR(cache.read_inputs(document["model"], job_directory, read, job));
-    return {};
+  Result<ConvertedInputs> read_inputs(const ContinuationSource&, const std::optional<LoadedJob>&,
+                                      const std::filesystem::path& job_directory, InputCache& cache,
+                                      json& document, LoadedJob& job) const override {
+    const auto read = [&](json& table, SeriesWriter& series) {
+      return netcdf::read_plain_inputs(table, job_directory, series.make_consumer());
+    };
+    Result<ConvertedInputs> inputs = cache.read_data_sets(document["model"], /*is_ocean=*/false);
+    RETURN_IF_ERROR(inputs);
+    const Result<ConvertedInputs> files =
+        cache.read_files(document["model"], job_directory, read, /*context=*/nullptr, job);
+    RETURN_IF_ERROR(files);
+    merge_inputs(*files, *inputs);
+    apply_inputs(*inputs, document["model"], job);
+    return inputs;
   }
 
-  bool is_given_input(const std::string& name) const override { return !is_later_part(name); }
+  std::string find_unrepeated_input(const std::string& name, const json& inputs) const override {
+    return inputs.contains(name) || is_later_part(name) ? "" : name;
+  }
 
   Result<void> inherit_keys(const LoadedJob& earlier_job, const json& earlier_table, json& document,
                             const LoadedJob& job) const override {

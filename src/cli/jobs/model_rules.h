@@ -15,15 +15,18 @@ class ModelRules {
  public:
   virtual ~ModelRules() = default;
 
-  // Reads the files of `document` through `cache`, and sets the keys that default to their
-  // contents.
-  virtual Result<void> read_inputs(const ContinuationSource& source,
-                                   const std::optional<LoadedJob>& earlier_job,
-                                   const std::filesystem::path& job_directory, InputCache& cache,
-                                   nlohmann::json& document, LoadedJob& job) const = 0;
+  // Reads the data sets and files of `document` through `cache`, and sets the keys that default to
+  // their contents.
+  virtual Result<ConvertedInputs> read_inputs(const ContinuationSource& source,
+                                              const std::optional<LoadedJob>& earlier_job,
+                                              const std::filesystem::path& job_directory,
+                                              InputCache& cache, nlohmann::json& document,
+                                              LoadedJob& job) const = 0;
 
-  // Whether a job file gives the stored input `name`. The client derives any other.
-  virtual bool is_given_input(const std::string& name) const = 0;
+  // Returns the input that a job file must add to its converted `inputs` to repeat the stored input
+  // `name`. It is empty if they have it, or if the client derives it.
+  virtual std::string find_unrepeated_input(const std::string& name,
+                                            const nlohmann::json& inputs) const = 0;
 
   // Adds the entries of `earlier_table`, the [model] table of `earlier_job`, that `document` lacks.
   // Fails on a key or input that changes the state's grid, its mask or its model time.

@@ -9,6 +9,7 @@
 
 #include "bundle/packing/bundle_builder.h"
 #include "cli/jobs/blob_upload.h"
+#include "cli/jobs/temporary_data_sets.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
@@ -208,8 +209,12 @@ std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job)
       urls.push_back(node.value("api_url", ""));
   }
   int64_t input_size_bytes = 1;
-  for (const pb::ModelInput& input : job.get_problem().model().inputs())
+  for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
     input_size_bytes += input.blob().size_bytes();
+    if (!input.is_series() || !job.job.data_set_ids().empty()) continue;
+    for (const auto& [digest, size_bytes] : job.series.at(input.blob().digest())->part_sizes_bytes)
+      input_size_bytes += size_bytes;
+  }
   if (job.packed_bundle) {
     for (const SizedDigest& blob : job.packed_bundle->get_bundle().blobs)
       input_size_bytes += blob.size_bytes;
@@ -239,7 +244,9 @@ std::vector<int> find_uploading_jobs(std::span<const LoadedJob> jobs) {
   for (int index = 0; index < std::ssize(jobs); ++index) {
     std::set<Digest> digests;
     for (const pb::ModelInput& input : jobs[index].get_problem().model().inputs()) {
-      if (is_later_part(input.name())) digests.insert(input.blob().digest());
+      if (is_later_part(input.name()) ||
+          (input.is_series() && jobs[index].job.data_set_ids().empty()))
+        digests.insert(input.blob().digest());
     }
     indexes.push_back(digests.empty() ? index
                                       : first_indexes.try_emplace(digests, index).first->second);
@@ -257,15 +264,25 @@ Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs, j
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
   // The peers then copy the bundle from one node.
   if (jobs.front().packed_bundle) RETURN_IF_ERROR(validate_on_nodes(client, jobs, {0}));
+  if (const auto job = std::ranges::find_if(jobs, needs_temporary_data_set); job != jobs.end()) {
+    print_warnings(job->source, {"the solvers are not timed, because `plan` stores no data set; "
+                                 "use `parareal input import` first"});
+    return post_with_blobs(client, "/v1/plan?sample=0", body, jobs);
+  }
   body["peer_serial_durations_s"] = sample_on_peers(client, jobs.front());
   return post_with_blobs(client, "/v1/plan", body, jobs);
 }
 
-Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
+Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given_jobs,
                          std::string request_id,
                          const std::function<void(size_t, const json&)>& on_submitted,
                          const std::function<void()>& on_acknowledged) {
+  std::vector<LoadedJob> stored_jobs(given_jobs.begin(), given_jobs.end());
+  const std::span<const LoadedJob> jobs = stored_jobs;
   if (jobs.size() > 1) RETURN_IF_ERROR(validate_batch(client, jobs, request_id));
+  const Result<std::vector<std::string>> data_set_ids =
+      import_temporary_data_sets(client, stored_jobs);
+  RETURN_IF_ERROR(data_set_ids);
   const Result<bool> may_replace_ids = request_id.empty() ? may_block_request_ids(client) : false;
   RETURN_IF_ERROR(may_replace_ids);
   const bool may_have_runs = !request_id.empty() && jobs.size() > 1;
@@ -318,6 +335,7 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     print_warnings(jobs[index].source, statuses[index].value("warnings", json::array()));
     on_submitted(index, statuses[index]);
   }
+  if (result) delete_unused_data_sets(client, *data_set_ids);
   const bool has_runs = !std::ranges::all_of(statuses, &json::is_null);
   if (!result &&
       (has_runs || result.error().code == ErrorCode::kUnavailable || !check_interrupt())) {

@@ -83,6 +83,7 @@ Result<void> SavedResult::download_inputs() {
   Result<LoadedJob> job = download_job(run_, status_);
   RETURN_IF_ERROR(job);
   job_.arrays = std::move(job->arrays);
+  job_.series = std::move(job->series);
   return {};
 }
 

@@ -178,11 +178,11 @@ std::array<bool, kEdgeNames.size()> read_open_edges(const json& table, TableRead
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
-  TableReader reader(
-      table, "model.inputs." + name,
-      {"path", "variable", "units", "positive", "time_index", "time_stamp", "period_s", "repeat",
-       "max_gap_days", "missing_value", "allow_missing", "use_valid_range", "edges",
-       "allow_adjustment", "convention", "land_value", "max_dry_fraction", "max_adjustment"});
+  TableReader reader(table, "model.inputs." + name,
+                     {"path", "variable", "units", "positive", "time_index", "time_stamp",
+                      "period_s", "repeat", "max_gap_days", "missing_value", "allow_missing",
+                      "use_valid_range", "edges", "allow_adjustment", "convention", "land_value",
+                      "max_dry_fraction", "max_adjustment", "series"});
   const std::string path = reader.get_text("path");
   Result<std::vector<std::filesystem::path>> paths = expand_path_pattern(job_directory, path);
   if (!paths) {
@@ -207,6 +207,7 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
       .repeat = reader.get_boolean("repeat"),
       .max_gap_days = reader.get_number("max_gap_days", {0, 1e7}).value_or(0),
       .allows_missing = reader.get_boolean("allow_missing").value_or(false),
+      .is_series = reader.get_boolean("series").value_or(false),
       .missing_values = read_missing_values(table, reader),
       .land_value = reader.get_number("land_value", {-1e308, 1e308}),
       .use_valid_range = reader.get_boolean("use_valid_range"),
@@ -234,7 +235,7 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
       "max_dry_fraction", "this key only for initial_temperature and bathymetry");
   reader.require(!options.land_value || name != "bathymetry", "land_value",
                  "missing_value instead, because bathymetry defines the land");
-  for (const char* key : {"repeat", "max_gap_days"}) {
+  for (const char* key : {"repeat", "max_gap_days", "series"}) {
     reader.require(!table.contains(key) || !is_one_of(name, {"initial_temperature", "bathymetry"}),
                    key, "this key only for an input that varies in time");
   }

@@ -100,6 +100,7 @@ struct InputOptions {
   std::optional<bool> repeat;
   double max_gap_days = 0;
   bool allows_missing = false;
+  bool is_series = false;  // It is streamed whatever its size.
   // In the file's units. If it is set, all other values are data.
   std::optional<std::vector<double>> missing_values = {};
   std::optional<double> land_value = {};  // Missing on land, and data in open water.

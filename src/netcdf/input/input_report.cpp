@@ -139,6 +139,27 @@ json describe_decision(const Decision& decision) {
   return {{"reading", decision.reading}, {"source", decision.source}};
 }
 
+json describe_missing_key(const InputError& error) {
+  json choices = json::array();
+  for (const KeyChoice& choice : error.choices) {
+    choices.push_back({{"table", choice.table},
+                       {"key", choice.key},
+                       {"value", json::parse(choice.value)},
+                       {"effect", choice.effect}});
+  }
+  return {{"cause", error.message}, {"choices", choices}, {"remedy", error.remedy}};
+}
+
+InputError parse_missing_key(const json& description) {
+  InputError error({ErrorCode::kInvalidArgument, description.at("cause")}, {},
+                   description.at("remedy"));
+  for (const json& choice : description.at("choices")) {
+    error.choices.push_back(
+        {choice.at("table"), choice.at("key"), choice.at("value").dump(), choice.at("effect")});
+  }
+  return error;
+}
+
 json describe_variable(const InputOptions& options, const Decisions& decisions,
                        const ValueSummary& summary) {
   json input{{"path", options.path.string()},

@@ -28,6 +28,8 @@ class ValueSummary {
 };
 
 nlohmann::json describe_decision(const Decision& decision);
+nlohmann::json describe_missing_key(const InputError& error);
+InputError parse_missing_key(const nlohmann::json& description);
 nlohmann::json describe_variable(const InputOptions& options, const Decisions& decisions,
                                  const ValueSummary& summary);
 // Returns one section of text for the grid and for each input. Its first line is its name.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "netcdf/input/key_resolver.h"
+#include "netcdf/input/record_stream.h"
 
 namespace parareal::netcdf {
 
@@ -28,7 +29,17 @@ struct ModelInputs {
 };
 
 // Fails if an array of this shape exceeds the size limit of a blob.
-Result<void> check_input_size(std::span<const int64_t> shape, bool can_split = false);
+Result<void> check_input_size(std::span<const int64_t> shape);
+
+// Receives the inputs that are streamed, in place of ModelInputs::arrays: those that exceed a blob.
+struct SeriesConsumer {
+  // `arrays` has the inputs that were read before. It is called again for the same inputs after a
+  // missing key. If it is null, nothing is streamed.
+  std::function<Result<void>(const RecordStreams& streams, const InputArrays& arrays,
+                             bool has_missing_keys)>
+      consume;
+  bool is_import = false;  // Currents and dated inputs of any size are then streamed too.
+};
 
 using InputReader = std::function<Result<void>(const nlohmann::json& tables, KeyResolver& keys,
                                                ModelInputs& result)>;
@@ -41,6 +52,7 @@ Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
 
 // As read_model_inputs, with each variable unpacked, in the file's axis order and units.
 Result<ModelInputs> read_plain_inputs(nlohmann::json& model_table,
-                                      const std::filesystem::path& job_directory);
+                                      const std::filesystem::path& job_directory,
+                                      const SeriesConsumer& series = {});
 
 }  // namespace parareal::netcdf

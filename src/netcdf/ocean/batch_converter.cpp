@@ -9,6 +9,9 @@ namespace parareal::netcdf {
 namespace {
 
 constexpr size_t kMaxBatchValueCount = size_t{1} << 24;
+// For a streamed input: of one batch, and of all that have started.
+constexpr size_t kMaxStreamedBatchValueCount = size_t{1} << 20;
+constexpr size_t kMaxStreamedValueCount = size_t{1} << 22;
 constexpr unsigned kMaxThreadCount = 8;
 
 // The number of leading records that share a file and a conversion, from 1 to `max_count`.
@@ -27,9 +30,11 @@ BatchConverter::Batch BatchConverter::take_next_batch() {
   const unsigned thread_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount);
   while (!remaining_records_.empty() && started_batches_.size() < thread_count &&
-         started_record_count_ * mask_.size() <= kMaxBatchValueCount) {
-    const size_t count =
-        count_batch_records(remaining_records_, kMaxBatchValueCount / mask_.size());
+         started_record_count_ * mask_.size() <=
+             (is_streamed_ ? kMaxStreamedValueCount : kMaxBatchValueCount)) {
+    const size_t count = count_batch_records(
+        remaining_records_,
+        (is_streamed_ ? kMaxStreamedBatchValueCount : kMaxBatchValueCount) / mask_.size());
     started_batches_.push_back(
         std::async(&BatchConverter::convert_batch, this, remaining_records_.first(count)));
     started_record_count_ += count;

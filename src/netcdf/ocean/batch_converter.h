@@ -18,8 +18,12 @@ class BatchConverter {
   };
 
   BatchConverter(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,
-                 std::span<const SelectedRecord> records)
-      : field_(field), grid_(grid), mask_(mask), remaining_records_(records) {}
+                 std::span<const SelectedRecord> records, bool is_streamed)
+      : field_(field),
+        grid_(grid),
+        mask_(mask),
+        is_streamed_(is_streamed),
+        remaining_records_(records) {}
 
   bool has_next_batch() const { return !started_batches_.empty() || !remaining_records_.empty(); }
   // Returns the batches in the order of the records.
@@ -31,6 +35,7 @@ class BatchConverter {
   const OceanField& field_;
   const TargetGrid& grid_;
   const WaterMask& mask_;
+  const bool is_streamed_;
   std::span<const SelectedRecord> remaining_records_;
   size_t started_record_count_ = 0;
   std::deque<std::future<Batch>> started_batches_;

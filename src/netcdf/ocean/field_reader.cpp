@@ -3,92 +3,91 @@
 #include <algorithm>
 #include <cmath>
 
-#include "netcdf/ocean/batch_converter.h"
 #include "netcdf/ocean/missing_values.h"
-#include "netcdf/ocean/record_selection.h"
 
 namespace parareal::netcdf {
-namespace {
 
-// Records by ascending time. Those at one time become one record.
-class RecordList {
- public:
-  // `precision` bounds the error with which the file stores `values`.
-  Result<void> add_record(const SelectedRecord& record, std::span<const double> values,
-                          double precision) {
-    if (records_.empty() || record.time != records_.back().time) {
-      records_.push_back(record);
-      values_.insert(values_.end(), values.begin(), values.end());
-      last_precision_ = precision;
-      return {};
-    }
-    const std::span merged = std::span(values_).last(values.size());
-    for (size_t index = 0; index < values.size(); ++index) {
-      if (std::isnan(merged[index])) merged[index] = values[index];
-      if (!(std::abs(merged[index] - values[index]) > last_precision_ + precision)) continue;
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "two records lie at {} and differ: {} has {:g} where {} has {:g}; exclude "
-          "one with `path` or time_index, or set time_stamp if their intervals differ",
-          record.date, format_record(records_.back()), merged[index], format_record(record),
-          values[index]);
-    }
+std::vector<double> list_record_times(const InputPlan& plan) {
+  std::vector<double> times;
+  std::ranges::transform(plan.records, std::back_inserter(times), &SelectedRecord::time);
+  times.erase(std::ranges::unique(times).begin(), times.end());
+  return times;
+}
+
+FieldReader::FieldReader(const OceanField& field, const InputPlan& plan, const TargetGrid& grid,
+                         const BasinInputs& basin, bool is_streamed)
+    : field_(field),
+      plan_(plan),
+      grid_(grid),
+      mask_(make_water_mask(field.type, grid, basin)),
+      is_streamed_(is_streamed),
+      // check_dry_fraction compares the initial temperature with the bathymetry.
+      checks_missing_values_(!field.options.allows_missing &&
+                             (field.type.can_vary_in_time ||
+                              (field.type.has_depth && basin.bathymetry.values.empty()))),
+      merger_(field, plan, grid, mask_, is_streamed) {
+  // A bathymetry is missing only on land.
+  if (field.type.quantity == Quantity::kLength) return;
+  for (const WaterPoint& point : mask_) is_wet_.push_back(point.wet_fraction > 0);
+}
+
+InputResult<std::vector<double>> FieldReader::read_record() {
+  InputResult<MergedRecord> record = merger_.read_record();
+  RETURN_IF_ERROR(record);
+  const bool is_first = !first_record_;
+  add_presence(*record);
+  summary_.add_record(record->source->date, record->values, is_wet_);
+  // Later records can only add to the faults of this one.
+  if (is_first && is_streamed_ && first_empty_record_ == nullptr)
+    RETURN_IF_ERROR(check_missing_values(/*reads_all_records=*/false));
+  return std::move(record->values);
+}
+
+void FieldReader::add_presence(const MergedRecord& record) {
+  if (first_empty_record_ == nullptr &&
+      std::ranges::all_of(record.values, [](double value) { return std::isnan(value); })) {
+    first_empty_record_ = record.source;
+  }
+  if (!first_record_) {
+    first_record_ = record;
+    for (const double value : record.values) has_any_value_.push_back(!std::isnan(value));
+  }
+  for (size_t point = 0; point < record.values.size(); ++point) {
+    if (std::isnan(record.values[point]) == std::isnan(first_record_->values[point])) continue;
+    does_presence_vary_ = true;
+    has_any_value_[point] = true;
+  }
+}
+
+InputResult<ValueSummary> FieldReader::finish() const {
+  if (!field_.type.is_on_edges && std::ranges::count(has_any_value_, true) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "every value in the region is missing; check the keys `variable`, "
+                      "time_index and model.region");
+  }
+  if (!field_.type.has_depth && first_empty_record_ != nullptr) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has only missing values in the region; select other records with "
+                      "`path` or time_index",
+                      format_record(*first_empty_record_));
+  }
+  RETURN_IF_ERROR(check_missing_values(/*reads_all_records=*/does_presence_vary_));
+  return summary_;
+}
+
+InputResult<void> FieldReader::check_missing_values(bool reads_all_records) const {
+  if (!checks_missing_values_ ||
+      (!reads_all_records && std::ranges::count(has_any_value_, false) == 0)) {
     return {};
   }
-
-  const std::vector<SelectedRecord>& get_records() const { return records_; }
-  std::vector<double>& get_values() { return values_; }
-
- private:
-  std::vector<SelectedRecord> records_;
-  std::vector<double> values_;
-  double last_precision_ = 0;
-};
-
-}  // namespace
-
-InputResult<OceanRecords> read_ocean_field(const OceanField& field, const InputPlan& plan,
-                                           const TargetGrid& grid, const BasinInputs& basin) {
-  OceanRecords result;
-  std::ranges::transform(plan.records, std::back_inserter(result.times), &SelectedRecord::time);
-  result.times.erase(std::ranges::unique(result.times).begin(), result.times.end());
-  result.field.shape = get_field_shape(field.type, grid, result.times.size());
-  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape),
-                                   /*can_split=*/field.type.can_vary_in_time));
-  RETURN_IF_ERROR(
-      check_input_size(std::vector{std::ssize(grid[kLatitude]), std::ssize(grid[kLongitude])}));
-  const WaterMask mask = make_water_mask(field.type, grid, basin);
-  RecordList list;
-  list.get_values().reserve(count_values(result.field.shape));
-  for (BatchConverter converter(field, grid, mask, plan.records); converter.has_next_batch();) {
-    auto [batch, converted] = converter.take_next_batch();
-    RETURN_IF_ERROR(converted);
-    ConvertedRecords& part = *converted;
-    for (size_t index = 0; index < batch.size(); ++index) {
-      const std::span values =
-          std::span(part.field.values).subspan(index * mask.size(), mask.size());
-      RETURN_IF_ERROR(list.add_record(batch[index], values, part.precision));
-    }
-    if (field.type.quantity == Quantity::kLength) {
-      result.field.valid_fractions = std::move(part.field.valid_fractions);
-    }
+  if (!reads_all_records)
+    return check_record_presence(field_, grid_, mask_, has_any_value_, *first_record_);
+  for (RecordMerger merger(field_, plan_, grid_, mask_, is_streamed_); merger.has_record();) {
+    const InputResult<MergedRecord> record = merger.read_record();
+    RETURN_IF_ERROR(record);
+    RETURN_IF_ERROR(check_record_presence(field_, grid_, mask_, has_any_value_, *record));
   }
-  RETURN_IF_ERROR(check_empty_records(field, list.get_records(), list.get_values()));
-  // check_dry_fraction compares the initial temperature with the bathymetry.
-  if (field.type.can_vary_in_time || (field.type.has_depth && basin.bathymetry.values.empty()))
-    RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
-  // A bathymetry is missing only on land.
-  std::vector<bool> is_wet;
-  if (field.type.quantity != Quantity::kLength) {
-    for (const WaterPoint& point : mask) is_wet.push_back(point.wet_fraction > 0);
-  }
-  for (size_t index = 0; index < list.get_records().size(); ++index) {
-    result.summary.add_record(
-        list.get_records()[index].date,
-        std::span(list.get_values()).subspan(index * mask.size(), mask.size()), is_wet);
-  }
-  result.field.values = std::move(list.get_values());
-  return result;
+  return {};
 }
 
 }  // namespace parareal::netcdf

@@ -12,24 +12,16 @@ namespace {
 // that only one data set has. journal/dated-forcing.md has the measured shares.
 double get_max_missing_share(const OceanFieldType& type) { return type.has_depth ? 0.03 : 0.05; }
 
-bool is_missing(double value) { return std::isnan(value); }
-
 class RecordChecker {
  public:
   RecordChecker(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,
-                std::span<const double> values, bool is_dated)
+                std::vector<bool> has_any_value, bool is_dated)
       : field_(field),
         grid_(grid),
         mask_(mask),
         columns_(list_columns(field.type, grid)),
-        has_any_value_(mask.size()),
-        is_dated_(is_dated) {
-    for (size_t offset = 0; offset < values.size(); offset += mask.size()) {
-      for (size_t point = 0; point < mask.size(); ++point) {
-        if (!std::isnan(values[offset + point])) has_any_value_[point] = true;
-      }
-    }
-  }
+        has_any_value_(std::move(has_any_value)),
+        is_dated_(is_dated) {}
 
   // An input that cannot vary in time selects one `record` of `file`, so errors in the others are
   // ignored.
@@ -126,51 +118,27 @@ class RecordChecker {
 
 }  // namespace
 
-Result<void> check_empty_records(const OceanField& field, std::span<const SelectedRecord> records,
-                                 std::span<const double> values) {
-  if (!field.type.is_on_edges && std::ranges::all_of(values, is_missing)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "every value in the region is missing; check the keys `variable`, "
-                      "time_index and model.region");
-  }
-  const size_t record_size = values.size() / records.size();
-  for (size_t index = 0; !field.type.has_depth && index < records.size(); ++index) {
-    if (!std::ranges::all_of(values.subspan(index * record_size, record_size), is_missing))
-      continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} has only missing values in the region; select other records with "
-                      "`path` or time_index",
-                      format_record(records[index]));
-  }
-  return {};
-}
-
-InputResult<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
-                                       const WaterMask& mask,
-                                       std::span<const SelectedRecord> records,
-                                       std::span<const double> values) {
-  if (field.options.allows_missing || std::ranges::none_of(values, is_missing)) return {};
-  RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
+InputResult<void> check_record_presence(const OceanField& field, const TargetGrid& grid,
+                                        const WaterMask& mask,
+                                        const std::vector<bool>& has_any_value,
+                                        const MergedRecord& record) {
+  RecordChecker checker(field, grid, mask, has_any_value, /*is_dated=*/record.source->time >= 1);
   if (!field.type.can_vary_in_time) {
-    RETURN_IF_ERROR(visit_file(field, records[0].path, [&](const OceanField& file) {
-      checker.add_adjacent_records(file, records[0]);
+    RETURN_IF_ERROR(visit_file(field, record.source->path, [&](const OceanField& file) {
+      checker.add_adjacent_records(file, *record.source);
       return Result<void>();
     }));
   }
-  for (size_t index = 0; index < records.size(); ++index) {
-    const Result<void> status =
-        checker.check_record(values.subspan(index * mask.size(), mask.size()));
-    if (status) continue;
-    return InputError(
-        make_error(ErrorCode::kInvalidArgument, "{} {}", format_record(records[index]),
-                   status.error().message),
-        {field.options.make_choice(
-            "allow_missing", "true",
-            fmt::format("a missing value means {}", field.type.get_missing_value_meaning()))},
-        fmt::format("Otherwise select other data with `path`, time_index or {}.",
-                    field.type.is_on_edges ? "`edges`" : "model.region"));
-  }
-  return {};
+  const Result<void> status = checker.check_record(record.values);
+  if (status) return {};
+  return InputError(
+      make_error(ErrorCode::kInvalidArgument, "{} {}", format_record(*record.source),
+                 status.error().message),
+      {field.options.make_choice(
+          "allow_missing", "true",
+          fmt::format("a missing value means {}", field.type.get_missing_value_meaning()))},
+      fmt::format("Otherwise select other data with `path`, time_index or {}.",
+                  field.type.is_on_edges ? "`edges`" : "model.region"));
 }
 
 }  // namespace parareal::netcdf

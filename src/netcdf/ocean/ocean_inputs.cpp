@@ -62,9 +62,11 @@ BasinInputs get_existing_basin(const InputArrays& arrays) {
 // Plans all inputs before it reads the values of any.
 class OceanReader {
  public:
-  OceanReader(KeyResolver& keys, const InputArrays& existing_arrays, ModelInputs& result)
+  OceanReader(KeyResolver& keys, const InputArrays& existing_arrays, const SeriesConsumer& series,
+              ModelInputs& result)
       : keys_(keys),
         existing_arrays_(existing_arrays),
+        series_(series),
         result_(result),
         grid_(get_existing_grid(existing_arrays)),
         basin_(get_existing_basin(existing_arrays)) {}
@@ -88,10 +90,7 @@ class OceanReader {
     }
     if (is_new_grid() && tables.contains("bathymetry") && inputs_.front().field.type.has_depth)
       RETURN_IF_ERROR(keys_.run_step([&](bool) { return check_volume(); }));
-    for (Input& input : inputs_) {
-      if (input.field.type.can_vary_in_time) RETURN_IF_ERROR(read_values(input));
-    }
-    return {};
+    return read_time_dependent_inputs();
   }
 
  private:
@@ -171,43 +170,141 @@ class OceanReader {
     return {};
   }
 
+  std::vector<int64_t> get_shape(const Input& input, size_t record_count) const {
+    return get_array_shape(input.field.type,
+                           get_field_shape(input.field.type, grid_, record_count));
+  }
+
+  Result<void> check_size(const Input& input, size_t record_count) const {
+    RETURN_IF_ERROR(check_input_size(get_shape(input, record_count)));
+    return check_input_size(
+        std::vector{std::ssize(grid_[kLatitude]), std::ssize(grid_[kLongitude])});
+  }
+
+  bool is_streamed(const Input* input) const {
+    const std::vector<double> times = list_record_times(input->plan);
+    const bool is_dated = times.size() > 1 && times.front() >= 1;
+    return series_.consume &&
+           (input->field.options.is_series || !check_size(*input, times.size()) ||
+            (series_.is_import && (is_dated || input->field.type.quantity == Quantity::kSpeed)));
+  }
+
+  Result<void> read_time_dependent_inputs() {
+    std::vector<Input*> currents;
+    for (Input& input : inputs_) {
+      if (input.field.type.quantity == Quantity::kSpeed) currents.push_back(&input);
+    }
+    if (std::ranges::none_of(currents, std::bind_front(&OceanReader::is_streamed, this)))
+      currents.clear();
+    for (Input& input : inputs_) {
+      if (!input.field.type.can_vary_in_time || std::ranges::count(currents, &input) > 0) continue;
+      RETURN_IF_ERROR(is_streamed(&input) ? stream_values({&input}) : read_values(input));
+    }
+    // Their adjustment depends on the open edges.
+    return currents.empty() ? Result<void>() : stream_values(currents);
+  }
+
+  InputResult<void> reopen_input(Input& input) const {
+    InputResult<Input> reopened_input = open_input(input.field.type);
+    RETURN_IF_ERROR(reopened_input);
+    input = *std::move(reopened_input);
+    return {};
+  }
+
   Result<void> read_values(Input& input) {
     return keys_.run_step([&](bool has_new_key) -> InputResult<void> {
-      if (has_new_key) {
-        InputResult<Input> reopened_input = open_input(input.field.type);
-        RETURN_IF_ERROR(reopened_input);
-        input = *std::move(reopened_input);
-      }
-      InputResult<OceanRecords> records =
-          read_ocean_field(input.field, input.plan, grid_,
-                           input.field.type.name == "bathymetry" ? BasinInputs() : basin_);
-      if (!records) return add_input_context(input.field.options, records.error());
-      add_records(input, *std::move(records));
-      return {};
+      if (has_new_key) RETURN_IF_ERROR(reopen_input(input));
+      const InputResult<void> status = add_array(input);
+      return status ? status : add_input_context(input.field.options, status.error());
     });
   }
 
-  void add_records(const Input& input, OceanRecords records) {
+  InputResult<void> add_array(const Input& input) {
     const OceanField& field = input.field;
     const std::string& name = field.options.name;
-    const std::vector<int64_t> shape = get_array_shape(field.type, records.field.shape);
-    result_.report["inputs"][name] = describe_ocean_input(field, input.plan, records.summary);
+    const std::vector<double> times = list_record_times(input.plan);
+    RETURN_IF_ERROR(check_size(input, times.size()));
+    FieldReader reader(field, input.plan, grid_, name == "bathymetry" ? BasinInputs() : basin_,
+                       /*is_streamed=*/false);
+    const Shape field_shape = get_field_shape(field.type, grid_, times.size());
+    std::vector<double> values;
+    values.reserve(count_values(field_shape));
+    for (size_t index = 0; index < times.size(); ++index) {
+      const InputResult<std::vector<double>> record = reader.read_record();
+      RETURN_IF_ERROR(record);
+      values.insert(values.end(), record->begin(), record->end());
+    }
+    RETURN_IF_ERROR(finish_input(input, reader));
+
+    const std::vector<int64_t> shape = get_shape(input, times.size());
     if (name == "bathymetry") {
-      basin_ = {records.field, basin_.initial_temperature};
-      const std::vector<float>& fractions = basin_.bathymetry.valid_fractions;
+      const std::vector<float>& fractions = reader.get_valid_fractions();
+      basin_ = {{field_shape, values, fractions}, basin_.initial_temperature};
       result_.arrays[kWetFractionName] = {shape, {fractions.begin(), fractions.end()}};
     }
-    if (field.type.has_time_axis(records.times.size()))
-      result_.arrays[name + "_times"] = {{std::ssize(records.times)}, records.times};
-    result_.arrays[name] = {shape, std::move(records.field.values)};
+    if (field.type.has_time_axis(times.size()))
+      result_.arrays[name + "_times"] = {{std::ssize(times)}, times};
+    result_.arrays[name] = {shape, std::move(values)};
     if (name == "initial_temperature") {
       basin_.initial_temperature = result_.arrays[name].values;
       result_.initial_date = read_initial_date(field, input.plan);
     }
+    return {};
+  }
+
+  InputResult<void> finish_input(const Input& input, const FieldReader& reader) {
+    const InputResult<ValueSummary> summary = reader.finish();
+    RETURN_IF_ERROR(summary);
+    result_.report["inputs"][input.field.options.name] =
+        describe_ocean_input(input.field, input.plan, *summary);
+    return {};
+  }
+
+  Result<void> stream_values(const std::vector<Input*>& inputs) {
+    return keys_.run_step([&](bool has_new_key) -> InputResult<void> {
+      for (Input* input : inputs) {
+        if (has_new_key) RETURN_IF_ERROR(reopen_input(*input));
+        if (const Result<void> size = check_size(*input, /*record_count=*/1); !size)
+          return add_input_context(input->field.options, size.error());
+      }
+      return consume_streams(inputs);
+    });
+  }
+
+  InputResult<void> consume_streams(const std::vector<Input*>& inputs) {
+    std::map<const Input*, FieldReader> readers;
+    RecordStreams streams;
+    InputResult<void> status;  // With its choices, which the consumer's Result lacks.
+    for (const Input* input : inputs) {
+      FieldReader& reader =
+          readers.try_emplace(input, input->field, input->plan, grid_, basin_, /*is_streamed=*/true)
+              .first->second;
+      RecordStream& stream = streams[input->field.options.name];
+      stream.times = list_record_times(input->plan);
+      stream.record_count = std::ssize(stream.times);
+      const std::vector<int64_t> shape = get_shape(*input, /*record_count=*/2);
+      stream.record_shape.assign(shape.begin() + 1, shape.end());
+      stream.read_record = [input, &reader, &status]() -> Result<std::vector<double>> {
+        InputResult<std::vector<double>> record = reader.read_record();
+        if (record) return *std::move(record);
+        status = add_input_context(input->field.options, record.error());
+        return Error{status.error().code, status.error().message};
+      };
+    }
+    const Result<void> consumed =
+        series_.consume(streams, result_.arrays, !keys_.get_missing_keys().empty());
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(consumed);
+    for (const Input* input : inputs) {
+      status = finish_input(*input, readers.at(input));
+      if (!status) return add_input_context(input->field.options, status.error());
+    }
+    return {};
   }
 
   KeyResolver& keys_;
   const InputArrays& existing_arrays_;
+  const SeriesConsumer& series_;
   ModelInputs& result_;
   std::vector<Input> inputs_;  // In the order of kOceanFieldTypes, so the first gives the grid.
   TargetGrid grid_;
@@ -218,12 +315,12 @@ class OceanReader {
 }  // namespace
 
 Result<ModelInputs> read_ocean_inputs(json& model_table, const std::filesystem::path& job_directory,
-                                      const InputArrays& grid) {
+                                      const InputArrays& grid, const SeriesConsumer& series) {
   const auto read = [&](const json& tables, KeyResolver& keys,
                         ModelInputs& result) -> Result<void> {
     const bool is_region_given = model_table.erase("region") > 0;
     if (!tables.empty())
-      return OceanReader(keys, grid, result).read_inputs(tables, is_region_given);
+      return OceanReader(keys, grid, series, result).read_inputs(tables, is_region_given);
     if (!is_region_given) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "model.region selects part of the input files; expected model.inputs too");

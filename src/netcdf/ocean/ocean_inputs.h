@@ -18,6 +18,7 @@ inline constexpr const char* kWetFractionName = "wet_fraction";
 // nothing else if they differ from those of `grid`.
 Result<ModelInputs> read_ocean_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
-                                      const InputArrays& grid = {});
+                                      const InputArrays& grid = {},
+                                      const SeriesConsumer& series = {});
 
 }  // namespace parareal::netcdf

@@ -23,6 +23,9 @@ class BlobTable {
   bool contains(const Digest& digest) const { return blobs_.contains(digest); }
   // False for a pin that expires.
   bool is_pinned(const std::string& run_id, const Digest& digest) const;
+  bool has_any_pin(const Digest& digest) const {
+    return contains(digest) && !unpinned_digests_.contains(digest);
+  }
   // 0 unless the blob has a pin that expires.
   int get_expiry_saved_count(const std::string& run_id, const Digest& digest) const;
   // Such a blob counts as absent and unpinned, but its file and its stored pins are kept.
@@ -41,6 +44,7 @@ class BlobTable {
   // deletion of a run that consumes it after this call.
   void retain_upload(const Digest& digest);
   void consume_upload(const std::string& run_id, const Digest& digest);
+  void release_upload(const Digest& digest) { uploads_.erase(digest); }
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
   bool make_durable(const Digest& digest);
@@ -59,6 +63,9 @@ class BlobTable {
   // Revokes each `pin` with this nonzero ID. A blob is unpinned once all its calls are revoked,
   // unless the pin predates this process or the catalog has the run. It stays for kUploadLifetime.
   void release_submission_pins(const std::string& run_id, uint64_t submission_id);
+
+  // For a blob that no version of the record can require any more.
+  void release_pin(const std::string& run_id, const Digest& digest) { unpin(run_id, digest); }
 
   // A pin is unconfirmed if it predates the node's boot ID, and neither `pin` nor `confirm_pin` was
   // called for it since. No record then counts it as a copy.

@@ -6,6 +6,7 @@
 
 #include "common/limits.h"
 #include "protocol/client/blob_gathering.h"
+#include "protocol/client/data_set_references.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/pending_blob.h"
@@ -92,7 +93,14 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
                          list_request_blobs(blobs_, request));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
-      return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));
+      return submit_with_references(
+          context_, request.submit(),
+          [this, request](ResponseHandler respond) {
+            submit_job(context_, blobs_, loads_, reservations_, request, std::move(respond));
+          },
+          handler);
+    case pb::ClientRequest::kDataSet:
+      return data_sets_.handle_request(request.data_set(), handler);
     case pb::ClientRequest::kGetRun:
       return route_request(context_, request.get_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kCancelRun:
@@ -109,6 +117,8 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kListRuns:
       return lister_.list_runs(request.list_runs(), std::move(handler));
     case pb::ClientRequest::kFetchBlob:
+      if (request.fetch_blob().run_id().empty())
+        return data_sets_.fetch_part(request.fetch_blob().digest(), handler);
       return fetch_blob(request.fetch_blob(), std::move(handler));
     case pb::ClientRequest::kRenewUploads:
       return gather_blobs(context_, blobs_, exchange_, request.renew_uploads(), std::move(handler));
@@ -161,6 +171,10 @@ void ClientService::handle_proxied_request(const pb::Envelope& message) {
 
 void ClientService::delete_run(const pb::ClientRequest& request, ResponseHandler handler) {
   const std::string& run_id = request.delete_run().run_id();
+  if (const pb::RunSummary* summary = context_.catalog.find(run_id);
+      summary != nullptr && summary->is_data_set()) {
+    return handler(make_unknown_run_response(run_id));
+  }
   const auto handle_response = [run_id, handler = std::move(handler)](pb::ClientResponse response) {
     // Finding the run deleted is the success of this request, whether or not it is a retry.
     if (response.is_run_deleted()) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/client/data_set_service.h"
 #include "protocol/client/mode_change.h"
 #include "protocol/client/run_listing.h"
 #include "protocol/client/run_reservations.h"
@@ -42,6 +43,7 @@ class ClientService {
   RunLister& lister_;
   RunReservations reservations_{context_};
   ModeChanger modes_{context_};
+  DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
   std::set<std::string> start_request_run_ids_;
 };
 

@@ -107,6 +107,9 @@ std::vector<Digest> list_request_blobs(const BlobTable& blobs, const pb::ClientR
   for (const JobBlob& entry : list_job_blobs(extract_stored_job(request))) {
     if (blobs.contains(entry.blob.digest())) digests.push_back(entry.blob.digest());
   }
+  for (const pb::Blob& blob : request.data_set().store_blobs().blobs()) {
+    if (blobs.contains(blob.digest())) digests.push_back(blob.digest());
+  }
   return digests;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
 
@@ -53,7 +54,9 @@ void RunCopyCheck::handle_record(const std::optional<RecordSnapshot>& record) {
   reference_count_ =
       !departure_.are_lost() &&
       has_leaving_holder(context_.membership, record->value.summary(), departure_.names);
-  select_blobs(list_required_blobs(record->value, record->slices));
+  const pb::RunDefinition& definition = record->value.definition();
+  select_blobs(list_required_blobs(record->value, record->slices),
+               /*is_importing=*/definition.has_data_set() && !definition.data_set().has_content());
   // Only the selected blobs' witnesses decide whether the result stays valid.
   auto earlier_witnesses = std::exchange(witnesses_by_copy_key_, {});
   for (const RequiredBlob& blob : queued_blobs_) {
@@ -62,10 +65,10 @@ void RunCopyCheck::handle_record(const std::optional<RecordSnapshot>& record) {
   start_verifications();
 }
 
-void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
-  // A submission or a slice may rely on a pin before the record names its blob.
+void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs, bool is_importing) {
+  // A submission, an import or a slice may rely on a pin before the record names its blob.
   std::set<Digest> unlisted_digests;
-  if (!departure_.are_silent && !context_.catalog.has_ended(run_id_)) {
+  if (!departure_.are_silent && (is_importing || !context_.catalog.has_ended(run_id_))) {
     unlisted_digests = blobs_.list_pinned_digests(run_id_);
   }
   const auto is_leaving = [&](const std::string& name) { return departure_.names.contains(name); };
@@ -88,6 +91,7 @@ void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
   for (const Digest& digest : unlisted_digests) {
     RequiredBlob& blob = queued_blobs_.emplace_back();
     blob.description = "the blob sha256=" + format_hex(digest);
+    blob.is_part = is_importing;
     blob.request.set_digest(digest);
     blob.request.set_expiry_saved_count(blobs_.get_expiry_saved_count(run_id_, digest));
   }
@@ -101,6 +105,10 @@ void RunCopyCheck::start_verifications() {
     const auto verification = std::make_shared<Verification>();
     verification->blob = std::move(queued_blobs_.back());
     queued_blobs_.pop_back();
+    if (pb::CopyRequest& request = verification->blob.request; verification->blob.is_part) {
+      for (const std::string& name : rank_part_nodes(context_.membership, request.digest()))
+        request.add_source_names(name);
+    }
     ++verification_count_;
     advance_verification(verification);
   }

@@ -48,7 +48,7 @@ class RunCopyCheck {
 
   void read_record();
   void handle_record(const std::optional<RecordSnapshot>& record);
-  void select_blobs(std::vector<RequiredBlob> blobs);
+  void select_blobs(std::vector<RequiredBlob> blobs, bool is_importing);
   void start_verifications();
   // Asks the next node, or ends the verification.
   void advance_verification(const std::shared_ptr<Verification>& verification);

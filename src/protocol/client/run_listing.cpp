@@ -42,6 +42,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
         omits_ended_runs_(request.omit_ended_runs()),
         is_in_minority_(is_in_minority) {
     request_.mutable_get_run()->set_referenced_node_name(request.referenced_node_name());
+    if (request.lists_data_sets()) request_.mutable_data_set()->mutable_get();
     add_answer(context.membership.get_self_reference(), own_answer);
   }
 
@@ -111,7 +112,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
       }
     } else {
       for (const auto& [run_id, summary] : context_.catalog.get_table().get_entries()) {
-        if (!summary.is_deleted()) run_ids_.insert(run_id);
+        if (!summary.is_deleted() && summary.is_data_set() == request_.has_data_set())
+          run_ids_.insert(run_id);
       }
     }
     advance_queries();

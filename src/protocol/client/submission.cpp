@@ -7,35 +7,16 @@
 #include "common/input_parts.h"
 #include "common/run_id.h"
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/record_creation.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/record_group.h"
-#include "protocol/record/proposal.h"
+#include "protocol/record/record_state.h"
 #include "protocol/runs/run_directory.h"
 #include "protocol/runs/storage_estimate.h"
 #include "protocol/slices/slice_replicator.h"
 
 namespace parareal {
 namespace {
-
-constexpr int kMaxProposalCount = 3;
-
-Result<void> check_failure_domains(const Membership& membership) {
-  std::set<std::string> domains;
-  std::set<std::string> eligible_domains;
-  for (const pb::Member* member : membership.get_roster()) {
-    if (member->mode() != pb::NODE_MODE_ACTIVE || member->process().is_disk_full()) continue;
-    domains.insert(member->process().failure_domain());
-    if (membership.is_eligible(member->name())) {
-      eligible_domains.insert(member->process().failure_domain());
-    }
-  }
-  if (eligible_domains.size() >= kRequiredCopyCount) return {};
-  return make_error(
-      domains.size() < kRequiredCopyCount ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
-      "the cluster has {} failure domains that are up and have disk space; expected at least {}, "
-      "since each result is saved twice",
-      eligible_domains.size(), kRequiredCopyCount);
-}
 
 bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Member* member) {
   int64_t size_bytes = 0;
@@ -44,32 +25,6 @@ bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Mem
   }
   return size_bytes > 0 && (member->process().is_disk_full() ||
                             loads.get_sample(*member).free_disk_bytes() < size_bytes);
-}
-
-Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
-  int64_t available_bytes = -count_reserved_disk_bytes(context);
-  int unreachable_count = 0;
-  int64_t unreachable_bytes = 0;
-  for (const pb::Member* member : context.membership.get_roster()) {
-    const int64_t free_bytes = loads.get_sample(*member).free_disk_bytes();
-    if (context.membership.is_eligible(member->name())) {
-      available_bytes += free_bytes;
-    } else if (member->mode() == pb::NODE_MODE_ACTIVE && !member->process().is_disk_full()) {
-      ++unreachable_count;
-      unreachable_bytes += free_bytes > 0 ? free_bytes : storage_bytes;  // 0 is unknown.
-    }
-  }
-  if (storage_bytes <= available_bytes) return {};
-  if (storage_bytes <= available_bytes + unreachable_bytes) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the run needs storage_bytes={}, which the cluster lacks without the {} "
-                      "nodes that node {} does not reach",
-                      storage_bytes, unreachable_count, context.runtime.get_name());
-  }
-  return make_error(ErrorCode::kResourceExhausted,
-                    "the run needs storage_bytes={}, but the cluster has {} bytes that active runs "
-                    "have not reserved; delete runs, add nodes or use fewer slices",
-                    storage_bytes, std::max<int64_t>(available_bytes, 0));
 }
 
 // A storage node without slots declares that compute nodes will join, whose properties are unknown.
@@ -113,6 +68,15 @@ Result<void> check_uploads(const BlobTable& blobs, const pb::Job& job) {
   return {};
 }
 
+// A part that another run pins, such as an earlier member of an ensemble, needs no further space.
+int64_t count_new_part_bytes(const BlobTable& blobs, const pb::Job& job) {
+  int64_t size_bytes = 0;
+  for (const pb::ModelInput& part : job.input_parts()) {
+    if (!blobs.has_any_pin(part.blob().digest())) size_bytes += part.blob().size_bytes();
+  }
+  return size_bytes;
+}
+
 // Returns version 1 of the run's register.
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
@@ -143,9 +107,9 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   summary.set_version(1);
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
   // The job's blobs are stored before the run exists, so the free space then reflects them.
-  const int64_t bundle_bytes =
-      get_quorum_size(context, summary) * count_bundle_bytes(job.problem());
-  RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes() + bundle_bytes));
+  const int64_t blob_bytes = get_quorum_size(context, summary) *
+                             (count_bundle_bytes(job.problem()) + count_new_part_bytes(blobs, job));
+  RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes() + blob_bytes));
   return value;
 }
 
@@ -176,7 +140,11 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void handle_inputs(bool is_on_majority) {
-    if (is_on_majority) return propose(/*round=*/1);
+    if (is_on_majority) {
+      return create_record(context_, value_, request_,
+                           std::bind_front(&Creation::release_uploads, shared_from_this()),
+                           handler_);
+    }
     // The copies may have exposed a damaged upload, which only the client can replace.
     if (const auto uploads = check_uploads(blobs_, value_.definition().job()); !uploads) {
       return refuse_submission(make_error_response(uploads.error()));
@@ -187,32 +155,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
     refuse_submission(make_unavailable_response(context_.membership, value_.summary()));
   }
 
-  void propose(uint64_t round) {
-    ++proposal_count_;
-    Result<CreationQuorum> quorum =
-        context_.settled_roster.make_creation_quorum(value_.summary().run_id());
-    if (!quorum) return refuse_submission(make_error_response(quorum.error()));
-    propose_creation(context_, std::move(*quorum), value_, round,
-                     std::bind_front(&Creation::handle_outcome, shared_from_this()));
-  }
-
-  void handle_outcome(const ProposalOutcome& outcome) {
-    const std::string& run_id = value_.summary().run_id();
-    has_sent_value_ |= outcome.has_sent_value;
-    if (outcome.decided) {
-      route_request(context_, *outcome.decided, request_, handler_);
-    } else if (context_.catalog.find(run_id)) {
-      route_request(context_, run_id, request_, handler_);
-    } else if (proposal_count_ < kMaxProposalCount) {
-      propose(outcome.highest_round + 1);
-    } else {
-      refuse_submission(make_unavailable_response(context_.membership, outcome.awaited_summary));
-    }
-  }
+  void release_uploads() { release_inputs(context_, value_, submission_id_); }
 
   void refuse_submission(pb::ClientResponse response) {
-    // Any later proposer may decide a value that one node has accepted.
-    if (!has_sent_value_) release_inputs(context_, value_, submission_id_);
+    release_uploads();
     handler_(std::move(response));
   }
 
@@ -223,11 +169,53 @@ class Creation : public std::enable_shared_from_this<Creation> {
   pb::ClientRequest request_;
   ResponseHandler handler_;
   const uint64_t submission_id_ = context_.runtime.generate_id();
-  int proposal_count_ = 0;
-  bool has_sent_value_ = false;
 };
 
 }  // namespace
+
+Result<void> check_failure_domains(const Membership& membership) {
+  std::set<std::string> domains;
+  std::set<std::string> eligible_domains;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (member->mode() != pb::NODE_MODE_ACTIVE || member->process().is_disk_full()) continue;
+    domains.insert(member->process().failure_domain());
+    if (membership.is_eligible(member->name())) {
+      eligible_domains.insert(member->process().failure_domain());
+    }
+  }
+  if (eligible_domains.size() >= kRequiredCopyCount) return {};
+  return make_error(
+      domains.size() < kRequiredCopyCount ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
+      "the cluster has {} failure domains that are up and have disk space; expected at least {}, "
+      "since each result is saved twice",
+      eligible_domains.size(), kRequiredCopyCount);
+}
+
+Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
+  int64_t available_bytes = -count_reserved_disk_bytes(context);
+  int unreachable_count = 0;
+  int64_t unreachable_bytes = 0;
+  for (const pb::Member* member : context.membership.get_roster()) {
+    const int64_t free_bytes = loads.get_sample(*member).free_disk_bytes();
+    if (context.membership.is_eligible(member->name())) {
+      available_bytes += free_bytes;
+    } else if (member->mode() == pb::NODE_MODE_ACTIVE && !member->process().is_disk_full()) {
+      ++unreachable_count;
+      unreachable_bytes += free_bytes > 0 ? free_bytes : storage_bytes;  // 0 is unknown.
+    }
+  }
+  if (storage_bytes <= available_bytes) return {};
+  if (storage_bytes <= available_bytes + unreachable_bytes) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the run needs storage_bytes={}, which the cluster lacks without the {} "
+                      "nodes that node {} does not reach",
+                      storage_bytes, unreachable_count, context.runtime.get_name());
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the run needs storage_bytes={}, but the cluster has {} bytes that active runs "
+                    "have not reserved; delete runs, add nodes or use fewer slices",
+                    storage_bytes, std::max<int64_t>(available_bytes, 0));
+}
 
 Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
                                const pb::Register& value) {

@@ -39,6 +39,10 @@ inline bool has_error(const pb::ClientResponse& response, ErrorCode code) {
   return response.error_code() == static_cast<int>(code);
 }
 
+inline pb::ClientResponse make_unknown_run_response(const std::string& run_id) {
+  return make_error_response(make_error(ErrorCode::kNotFound, "run_id={} is unknown", run_id));
+}
+
 inline pb::ClientResponse make_deleted_run_response(const std::string& run_id) {
   pb::ClientResponse response =
       make_error_response(make_error(ErrorCode::kNotFound, "run_id={} was deleted", run_id));

@@ -11,8 +11,6 @@
 namespace parareal {
 namespace {
 
-constexpr Intervals kInputLossTimeout{30};
-
 bool is_own_disk_full(const Membership& membership) {
   return membership.get_self().process().is_disk_full();
 }
@@ -190,10 +188,14 @@ void InputReplicator::set_awaited_input_name(const std::string& name) {
 }
 
 std::string InputReplicator::get_awaited_input_name() const {
-  return context_.runtime.has_elapsed(input_awaited_at_, kInputLossTimeout) ||
-                 sync_.list_missing_inputs().empty()
-             ? ""
-             : awaited_input_name_;
+  const Runtime& runtime = context_.runtime;
+  // Only the reports show whether a part of a data set is still missing.
+  const bool is_missing = !sync_.list_missing_inputs().empty() ||
+                          (!state_.get_job().data_set_ids().empty() &&
+                           !runtime.has_elapsed(input_awaited_at_, kRequestLifetime));
+  return is_missing && !runtime.has_elapsed(input_awaited_at_, kInputLossTimeout)
+             ? awaited_input_name_
+             : "";
 }
 
 bool InputReplicator::has_overdue_input() const {

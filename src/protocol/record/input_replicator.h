@@ -11,6 +11,8 @@
 
 namespace parareal {
 
+inline constexpr Intervals kInputLossTimeout{30};
+
 class InputReplicator {
  public:
   // `result_listener` is called after an input was stored or refused.

@@ -42,6 +42,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_model_description();
   copy.clear_overrides_digest();
   copy.clear_input_report();
+  copy.clear_input_parts();
+  copy.clear_data_set_ids();
   copy.clear_has_other_initial_state();
   copy.clear_replaced_state_digest();
   problem.Clear();

@@ -99,6 +99,7 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
 void RecordReplica::handle_report(const pb::Envelope& message) {
   const pb::RecordReport& report = message.record_report();
   if (!report.awaited_input_name().empty()) {
+    part_losses_.handle_report(state_.get_run_id(), report);
     return inputs_.set_awaited_input_name(report.awaited_input_name());
   }
   if (report.awaits_replay()) return recomputations_.add_report(message.slice_index());
@@ -388,6 +389,7 @@ std::optional<pb::Failure> RecordReplica::find_failure() const {
     return make_nondeterminism_failure(*index);
   }
   if (std::optional<pb::Failure> failure = inputs_.find_loss()) return failure;
+  if (std::optional<pb::Failure> failure = part_losses_.find_loss()) return failure;
   // A worker failure rests on the reporter's view of the live nodes. It is reported again for as
   // long as it holds. The other failures are properties of the job.
   if (reported_failure_ && (reported_failure_->code() != "worker_failure" ||

@@ -9,6 +9,7 @@
 
 #include "protocol/record/input_replicator.h"
 #include "protocol/record/maintenance_queue.h"
+#include "protocol/record/part_loss_check.h"
 #include "protocol/record/recomputation_reports.h"
 #include "protocol/record/record_repair.h"
 #include "protocol/record/record_sync.h"
@@ -100,6 +101,7 @@ class RecordReplica {
   RecordSync sync_;
   RecordRepair repair_;
   InputReplicator inputs_;
+  PartLossCheck part_losses_{context_};
   RecomputationReports recomputations_{context_.runtime};
   // Since when the catalog has been seen to lack this replica's register.
   std::optional<Instant> unpublished_since_;

@@ -4,6 +4,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
+#include "protocol/record/data_set_record.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/record/run_status.h"
@@ -15,7 +16,8 @@ constexpr Intervals kActivityTimeout{1};
 
 // The version that decides the outcome keeps the holders.
 bool has_first_holders(const pb::RunSummary& summary) {
-  return summary.version() <= (summary.state() == pb::RUN_STATE_RUNNING ? 1 : 2);
+  return summary.version() <=
+         (summary.state() == pb::RUN_STATE_RUNNING || summary.is_data_set() ? 1 : 2);
 }
 
 void add_saved_slices(const RecordState& state, const pb::Envelope& query,
@@ -86,9 +88,15 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
       runs.push_back(state.get_summary());
     } else if (state.get_acceptor().has_accepted_value()) {
       runs.emplace_back(state.get_acceptor().accepted_value().summary()).set_version(0);
+      runs.back().clear_state();  // A data set has an outcome only from version 1 on.
     }
   }
   return runs;
+}
+
+const pb::Register* RecordService::find_register(const std::string& run_id) const {
+  const auto replica = replicas_.find(run_id);
+  return replica == replicas_.end() ? nullptr : &replica->second->get_state().get_register();
 }
 
 std::string RecordService::find_held_run_id() const {
@@ -321,6 +329,9 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     return;
   }
 
+  if (request.has_data_set() != replica->get_state().get_summary().is_data_set())
+    return send_response(caller, make_unknown_run_response(message.run_id()));
+
   // A replica outlives its confirmations and decisions.
   const auto answer = [this, replica, caller, request](std::optional<int> saved_count) {
     const pb::RunSummary* published = context_.catalog.find(replica->get_state().get_run_id());
@@ -332,6 +343,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       return;
     }
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
+    if (request.has_data_set()) return send_response(caller, std::move(response));
     if (response.has_run()) {
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
       response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
@@ -357,6 +369,12 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   } else if (request.has_delete_run()) {
     replica->decide([](pb::Register& value, int64_t now_ms) { return set_deleted(value, now_ms); },
                     answer);
+  } else if (request.has_data_set() && !request.data_set().has_get()) {
+    replica->decide(
+        [this, request](pb::Register& value, int64_t now_ms) {
+          return apply_data_set_request(value, request.data_set(), context_.catalog, now_ms);
+        },
+        answer);
   } else if (request.has_attach_model()) {
     replica->decide(
         [request](pb::Register& value, int64_t) {
@@ -389,6 +407,8 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   if (state.get_summary().is_deleted()) {
     return make_deleted_run_response(state.get_run_id());
   }
+  if (request.has_data_set())
+    return answer_data_set_request(state.get_register(), request.data_set(), context_.catalog);
   if (request.has_submit() && !is_same_job(request.submit(), state.get_job())) {
     return make_error_response(make_error(
         ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job{}",

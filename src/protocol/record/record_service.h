@@ -20,6 +20,8 @@ class RecordService {
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
+  // The latest version that this node has, or nullptr.
+  const pb::Register* find_register(const std::string& run_id) const;
   // Returns a run of whose record this node is a holder, or an empty string.
   std::string find_held_run_id() const;
   bool has_unpublished_blobs() const { return blobs_.has_unpublished_pins(); }

@@ -23,7 +23,8 @@ void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_s
 
 bool is_valid_register(const pb::Register& value, const std::string& run_id) {
   return value.summary().run_id() == run_id && !value.summary().holders().empty() &&
-         (!is_created(value.summary()) || is_valid_definition(value.definition()));
+         (!is_created(value.summary()) || value.definition().has_data_set() ||
+          is_valid_definition(value.definition()));
 }
 
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {

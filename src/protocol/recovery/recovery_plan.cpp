@@ -128,6 +128,8 @@ void place_run(const std::vector<pb::Member>& members, const BlobLocations& loca
     input_holders.insert(holders.begin(), holders.end());
     run.missing_input_count += holders.empty();
   }
+  for (const pb::Blob& blob : run.value.definition().data_set().content().blobs())
+    run.missing_input_count += find_locations(blob).empty();
   pb::RunSummary& summary = *run.value.mutable_summary();
   Members candidates;
   for (const pb::Member& member : members) candidates.push_back(&member);
@@ -149,6 +151,26 @@ void mark_record_lost(pb::Member& first_member, pb::RunSummary& summary) {
   holder.set_disk_id(kLostDiskId);
   // It must not count among the active runs.
   if (summary.state() == pb::RUN_STATE_RUNNING) summary.set_state(pb::RUN_STATE_FAILED);
+}
+
+// A data set's register may be older than the runs that name it.
+void restore_references(std::vector<RecoveredRun>& runs) {
+  std::map<std::string, pb::RunDefinition*> data_sets_by_id;
+  for (RecoveredRun& run : runs) {
+    if (run.value.definition().has_data_set())
+      data_sets_by_id[run.value.summary().run_id()] = run.value.mutable_definition();
+  }
+  for (const RecoveredRun& run : runs) {
+    const std::string& run_id = run.value.summary().run_id();
+    for (const std::string& data_set_id : run.value.definition().job().data_set_ids()) {
+      const auto entry = data_sets_by_id.find(data_set_id);
+      if (entry == data_sets_by_id.end()) continue;
+      entry->second->mutable_job()->clear_retention_days();
+      auto& references = *entry->second->mutable_data_set()->mutable_references();
+      if (std::ranges::count(references, run_id, &pb::DataSetReference::run_id) == 0)
+        references.Add()->set_run_id(run_id);
+    }
+  }
 }
 
 void plan_runs(const InventoriesByName& inventories, RecoveryPlan& plan) {
@@ -220,6 +242,8 @@ void add_pin_rows(const RecoveredRun& run, const std::unordered_set<std::string_
   for (const JobBlob& input : list_job_blobs(run.value.definition().job())) {
     require_blob(input.blob, 0);
   }
+  for (const pb::Blob& blob : run.value.definition().data_set().content().blobs())
+    require_blob(blob, 0);
   for (const pb::SavedSlice& slice : run.slices) {
     for (const BlobRole role : list_blob_roles(slice)) {
       require_blob(get_blob(slice, role),
@@ -305,6 +329,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<pb::NodeInventory>& invento
   plan.identity.mutable_ancestor_ids()->Assign(ancestor_ids->begin(), ancestor_ids->end());
   plan_members(inventories_by_name, directories, plan);
   plan_runs(inventories_by_name, plan);
+  restore_references(plan.runs);
   return plan;
 }
 

@@ -17,6 +17,14 @@ std::vector<RequiredBlob> list_required_blobs(const pb::Register& value,
     }
     blobs.push_back({input.description, std::move(request)});
   }
+  const pb::DataSet& data_set = value.definition().data_set();
+  for (const pb::Blob& blob : data_set.content().blobs()) {
+    RequiredBlob& part = blobs.emplace_back();
+    part.description = fmt::format("a part of data set {:?}", data_set.name());
+    part.request.set_digest(blob.digest());
+    part.request.set_size_bytes(blob.size_bytes());
+    part.is_part = true;
+  }
   for (const pb::SavedSlice& slice : slices) {
     if (slice.revision() == 0) continue;
     for (const BlobRole role : list_blob_roles(slice)) {

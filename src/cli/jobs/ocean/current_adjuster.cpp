@@ -1,14 +1,13 @@
 #include "cli/jobs/ocean/current_adjuster.h"
 
 #include <algorithm>
-#include <cmath>
 #include <mutex>
 
 #include "cli/jobs/continuation_source.h"
+#include "cli/jobs/data_set_inputs.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
-#include "netcdf/input/input_report.h"
 #include "ocean_heat/fine/current_rates.h"
 #include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
@@ -22,7 +21,6 @@ using nlohmann::json;
 constexpr const char* kPotentialName = "velocity_potential";
 // The levels of one record keep the cores busy while the others are loaded and measured.
 constexpr int kConcurrentRecordCount = 3;
-constexpr double kDefaultMaxAdjustment = 0.1;
 
 // Removes every part of input `name` from the table `inputs`.
 void erase_input(json& inputs, std::string_view name) {
@@ -52,17 +50,6 @@ json select_current_keys(const json& model_table) {
   return selection;
 }
 
-ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::AdjustmentSize>& sizes) {
-  const double scale = 1 / std::sqrt(sizes.size());
-  ocean_heat::AdjustmentSize total;
-  for (const ocean_heat::AdjustmentSize& size : sizes) {
-    total = {std::hypot(total.rms_velocity_m_s, scale * size.rms_velocity_m_s),
-             std::hypot(total.rms_change_m_s, scale * size.rms_change_m_s),
-             std::max(total.max_change_m_s, size.max_change_m_s)};
-  }
-  return total;
-}
-
 bool inherits_currents(const json& given_document) {
   return continues_run(given_document) && select_current_keys(given_document.at("model")).empty();
 }
@@ -77,63 +64,17 @@ std::map<std::string, std::string> list_potential_digests(const LoadedJob& job) 
   return digests;
 }
 
-// For each velocity input that the job file gives, its limit.
-using AdjustmentLimits = std::map<std::string, std::optional<double>>;
-
-AdjustmentLimits list_adjustment_limits(const json& given_document) {
-  const json inputs = given_document.at("model").value("inputs", json::object());
-  AdjustmentLimits limits;
-  for (const char* name : {"eastward_velocity", "northward_velocity"}) {
-    if (inputs.contains(name)) limits[name] = netcdf::parse_max_adjustment(inputs[name]);
-  }
-  return limits;
+std::string format_adjustment_warning(const std::string& size_text, const json& inputs) {
+  return fmt::format(
+      "the given currents were adjusted by {} to conserve heat: the model has no "
+      "vertical velocity and no flow through the {}edges of the region",
+      size_text, inputs.contains("boundary_temperature") ? "closed " : "");
 }
 
-// The key of one velocity input also applies to the other.
-Result<void> limit_adjustment(double relative_change, const std::string& size_text,
-                              AdjustmentLimits limits, LoadedJob& job) {
-  const auto refuse_change = [&](double limit) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "conserving heat would change the given currents by {}; expected at most {:g}%", size_text,
-        100 * limit);
-  };
-  const std::string sufficient_limit =
-      relative_change < 0.99 ? netcdf::format_upper_limit(relative_change) : "1";
-  if (limits.empty()) {
-    if (relative_change <= kDefaultMaxAdjustment) return {};
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "{}: repeat the velocity inputs of the continued run, with max_adjustment = {}",
-        refuse_change(kDefaultMaxAdjustment).message, sufficient_limit);
-  }
-  if (!limits.begin()->second && !limits.rbegin()->second)
-    limits.begin()->second = kDefaultMaxAdjustment;
-  for (const auto& [name, limit] : limits) {
-    // Only rounding takes the change above 1.
-    if (!limit || std::min(relative_change, 1.0) <= *limit) continue;
-    job.missing_keys.emplace_back(
-        refuse_change(*limit),
-        std::vector<netcdf::KeyChoice>{{"model.inputs." + name, "max_adjustment", sufficient_limit,
-                                        "the model uses the changed currents"}},
-        "Otherwise open the edges that they cross, with boundary_temperature, or select a "
-        "model.region that contains whole gyres.");
-  }
-  return {};
-}
-
-void report_adjustment(double relative_change, const std::string& size_text,
-                       const AdjustmentLimits& limits, LoadedJob& job) {
-  std::string source = fmt::format("default max_adjustment = {}", kDefaultMaxAdjustment);
-  for (const auto& [name, limit] : limits) {
-    if (limit) source = fmt::format("key max_adjustment = {}", *limit);
-  }
-  for (const auto& [name, limit] : limits) {
-    json& input = job.input_report["inputs"][name];
-    input["adjustment"] = relative_change;
-    input["decisions"]["adjustment"] =
-        netcdf::describe_decision({size_text.empty() ? "none" : size_text, source});
-  }
+// Only the runs of format 4 and earlier have such parts, which their continuations inherit.
+bool has_split_currents(const json& inputs) {
+  return inputs.contains(format_part_name("eastward_velocity", 1)) ||
+         inputs.contains(format_part_name("northward_velocity", 1));
 }
 
 Result<void> set_velocity_rates(json& document, LoadedJob& job) {
@@ -145,8 +86,7 @@ Result<void> set_velocity_rates(json& document, LoadedJob& job) {
     inputs[ocean_heat::kVelocityRatesName] = job.add_array({std::ssize(*rates) / 3, 3}, *rates);
     return {};
   };
-  if (inputs.contains(format_part_name("eastward_velocity", 1)) ||
-      inputs.contains(format_part_name("northward_velocity", 1))) {
+  if (has_split_currents(inputs)) {
     RETURN_IF_ERROR(job.load_all_inputs());
     RETURN_IF_ERROR(visit_model_config(job.get_problem(), job.get_inputs(), add_rates));
   }
@@ -188,23 +128,12 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
   RETURN_IF_ERROR(
       run_in_parallel(static_cast<int>(record_count), kConcurrentRecordCount, adjust_record));
 
-  const ocean_heat::AdjustmentSize size = combine_sizes(sizes);
-  Adjustment adjustment;
-  if (size.max_change_m_s == 0) return adjustment;
+  Adjustment adjustment{.summary = summarize_adjustment(sizes)};
+  if (!adjustment.summary.has_change) return adjustment;
   LoadedJob owner;
-  Result<json> parts =
-      owner.add_records(kPotentialName, {record_count * grid->nz, grid->ny, grid->nx}, record_count,
-                        std::move(potential));
-  RETURN_IF_ERROR(parts);
-  adjustment.inputs = *std::move(parts);
+  adjustment.inputs[kPotentialName] =
+      owner.add_array({record_count * grid->nz, grid->ny, grid->nx}, std::move(potential));
   adjustment.arrays = std::move(owner.arrays);
-  // Rounding to float alone gives a change of about 1e-7.
-  if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {
-    adjustment.relative_change = ratio;
-    adjustment.size_text =
-        fmt::format("{:.3g}% ({:.2g} of {:.2g} m/s root mean square, at most {:.2g} m/s)",
-                    100 * ratio, size.rms_change_m_s, size.rms_velocity_m_s, size.max_change_m_s);
-  }
   return adjustment;
 }
 
@@ -212,6 +141,13 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
                                               LoadedJob& job, std::vector<std::string>& warnings) {
   // The generated currents on a plane have no divergence.
   if (!document.contains(json::json_pointer("/model/inputs/longitude"))) return {};
+  if (const json& inputs = document["model"]["inputs"];
+      inputs.contains(ocean_heat::kFaceVelocitiesName)) {
+    if (const std::string size_text = find_reported_adjustment(job.input_report);
+        !size_text.empty())
+      warnings.push_back(format_adjustment_warning(size_text, inputs));
+    return {};
+  }
   RETURN_IF_ERROR(set_potential(given_document, document, job, warnings));
   // The rates also depend on the model's parameters.
   const json& given_model = given_document.at("model");
@@ -227,6 +163,17 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
   json& inputs = document["model"]["inputs"];
   // Such a continuation equals one longer run, bit for bit.
   const bool keeps_currents = inherits_currents(given_document);
+  if (has_split_currents(inputs)) {
+    const json given_inputs = given_document.at("model").value("inputs", json());
+    if (std::ranges::none_of(std::array{"boundary_temperature", "eastward_velocity",
+                                        "northward_velocity", kDataSetKey},
+                             [&](const char* name) { return given_inputs.contains(name); }))
+      return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "model.inputs may change the adjustment of the inherited currents; expected both "
+        "eastward_velocity and northward_velocity again");
+  }
   const auto inherited_digests = list_potential_digests(job);
   if (inputs.contains(kPotentialName)) {
     if (keeps_currents) return {};
@@ -247,18 +194,18 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
                                        }));
   }
   const Adjustment& adjustment = adjustments_.at(key);
-  const bool is_significant = !adjustment.size_text.empty();
+  const bool is_significant = !adjustment.summary.size_text.empty();
   if (keeps_currents) {
     if (is_significant) {
       warnings.push_back(fmt::format(
           "the currents of the continued run do not conserve heat, because their divergent part is "
           "{}; to remove it, give the velocity inputs or model.peak_current_m_s again",
-          adjustment.size_text));
+          adjustment.summary.size_text));
     }
     return {};
   }
-  const AdjustmentLimits limits = list_adjustment_limits(given_document);
-  report_adjustment(adjustment.relative_change, adjustment.size_text, limits, job);
+  const AdjustmentLimits limits = list_adjustment_limits(given_document.at("model"));
+  report_adjustment(adjustment.summary, limits, job.input_report);
   if (!adjustment.inputs.is_null()) inputs.update(adjustment.inputs);
   job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
   RETURN_IF_ERROR(update_job(document, job));
@@ -266,12 +213,8 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
     // Inherited currents were accepted with the run that gave them, but only with its potential.
     if (list_potential_digests(job) != inherited_digests)
-      RETURN_IF_ERROR(
-          limit_adjustment(adjustment.relative_change, adjustment.size_text, limits, job));
-    warnings.push_back(fmt::format(
-        "the given currents were adjusted by {} to conserve heat: the model has no "
-        "vertical velocity and no flow through the {}edges of the region",
-        adjustment.size_text, inputs.contains("boundary_temperature") ? "closed " : ""));
+      RETURN_IF_ERROR(limit_adjustment(adjustment.summary, limits, job.missing_keys));
+    warnings.push_back(format_adjustment_warning(adjustment.summary.size_text, inputs));
   }
   return {};
 }

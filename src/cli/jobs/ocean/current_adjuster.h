@@ -1,6 +1,7 @@
 // Gives ocean-heat jobs on a latitude-longitude grid the input velocity_potential, with which their
 // currents conserve heat, and split currents the input velocity_rates. The client computes both
-// once, instead of each instance of the model.
+// once, instead of each instance of the model. A series of currents was adjusted when it was
+// encoded.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
+#include "cli/jobs/ocean/adjustment_limits.h"
 
 namespace parareal::cli {
 
@@ -23,10 +25,9 @@ class CurrentAdjuster {
 
  private:
   struct Adjustment {
-    nlohmann::json inputs;  // Entries of model.inputs; null if the currents have no divergence.
-    decltype(LoadedJob::arrays) arrays;
-    std::string size_text;  // Empty if the change is negligible.
-    double relative_change = 0;
+    nlohmann::json inputs{};  // Entries of model.inputs; null if the currents have no divergence.
+    decltype(LoadedJob::arrays) arrays{};
+    AdjustmentSummary summary;
   };
 
   Result<void> set_potential(const nlohmann::json& given_document, nlohmann::json& document,

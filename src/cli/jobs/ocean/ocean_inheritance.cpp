@@ -4,7 +4,9 @@
 #include <cmath>
 
 #include "cli/jobs/model_inheritance.h"
+#include "common/input_parts.h"
 #include "job/job_json.h"
+#include "ocean_heat/problem/inputs.h"
 #include "scheme/problem/ocean_defaults.h"
 
 namespace parareal::cli {
@@ -46,7 +48,7 @@ json normalize_clock_key(const json& table, const char* key) {
 std::span<const double> find_input(const LoadedJob& job, std::string_view name) {
   const auto& inputs = job.get_problem().model().inputs();
   const auto input = std::ranges::find(inputs, name, &pb::ModelInput::name);
-  if (input == inputs.end()) return {};
+  if (input == inputs.end() || input->is_series()) return {};
   return *job.arrays.at(input->blob().digest());
 }
 
@@ -58,6 +60,7 @@ struct OpenEdges {
 // An open column has a surface value in every record, so the array's first row shows all of them.
 OpenEdges find_open_edges(const LoadedJob& job) {
   std::span<const double> values = find_input(job, "boundary_temperature");
+  if (values.empty()) values = find_input(job, ocean_heat::kFirstBoundaryRecordName);
   if (values.empty()) return {};
   OpenEdges edges;
   for (const std::string_view name : netcdf::kEdgeNames) {
@@ -105,7 +108,7 @@ Result<void> require_open_edges(const LoadedJob& earlier_job, const json& given_
                                 const json& table) {
   const json::json_pointer input("/inputs/boundary_temperature");
   const json earlier_table = format_job(earlier_job.job).at("model");
-  if (!earlier_table.contains(input) || !table.contains(input) ||
+  if (!earlier_table.contains(input) || !given_table.contains(input) || !table.contains(input) ||
       given_table.contains(input / "edges") || table[input] == earlier_table[input]) {
     return {};
   }
@@ -136,7 +139,9 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
     if (normalize_clock_key(table, key) == normalize_clock_key(earlier_table, key))
       table.erase(key);
   }
-  const KeySet changed_keys = merge_tables(earlier_table, table);
+  json kept_table = earlier_table;
+  if (kept_table.contains("inputs")) erase_replaced_inputs(table["inputs"], kept_table["inputs"]);
+  const KeySet changed_keys = merge_tables(kept_table, table);
   RETURN_IF_ERROR(check_ocean_keys(changed_keys, earlier_job, earlier_table));
   if (changed_keys.contains("dt_s") && table["dt_s"].is_number()) {
     // Step n is at time_offset_s + n * dt_s, and both runs must agree at n = first_step.
@@ -146,6 +151,44 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
             (earlier_table.at("dt_s").get<double>() - table["dt_s"].get<double>());
   }
   return {};
+}
+
+bool has_currents(const json& inputs) {
+  return inputs.contains("eastward_velocity") || inputs.contains("northward_velocity") ||
+         inputs.contains(ocean_heat::kFaceVelocitiesName);
+}
+
+void erase_replaced_inputs(const json& later_inputs, json& earlier_inputs) {
+  const auto is_series = [](const json& inputs, const char* name) {
+    return inputs.contains(name) && inputs[name].contains("index_sha256");
+  };
+  std::vector<std::string_view> prefixes;
+  for (const char* name : {"surface_temperature", "surface_heat_flux", "boundary_temperature"}) {
+    if (is_series(later_inputs, name) ||
+        (later_inputs.contains(name) && is_series(earlier_inputs, name)))
+      prefixes.emplace_back(name);
+  }
+  if (has_currents(later_inputs)) prefixes.emplace_back(ocean_heat::kFaceVelocitiesName);
+  if (later_inputs.contains(ocean_heat::kFaceVelocitiesName))
+    prefixes.insert(prefixes.end(), {"eastward_velocity", "northward_velocity", "velocity_"});
+  std::erase_if(earlier_inputs.get_ref<json::object_t&>(), [&](const auto& entry) {
+    return std::ranges::any_of(
+        prefixes, [&](std::string_view prefix) { return entry.first.starts_with(prefix); });
+  });
+}
+
+Result<void> require_both_components(const json& given_inputs, const json& later_inputs,
+                                     const json& earlier_inputs, bool has_both_components) {
+  if (!has_both_components ||
+      given_inputs.contains("eastward_velocity") == given_inputs.contains("northward_velocity") ||
+      !(later_inputs.contains(ocean_heat::kFaceVelocitiesName) ||
+        earlier_inputs.contains(ocean_heat::kFaceVelocitiesName))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "model.inputs replaces one component of currents that are stored as one series; "
+      "expected both eastward_velocity and northward_velocity");
 }
 
 }  // namespace parareal::cli

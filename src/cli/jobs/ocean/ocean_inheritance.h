@@ -28,4 +28,17 @@ Result<void> require_equal_layers(const LoadedJob& earlier_job, const nlohmann::
 Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const nlohmann::json& earlier_table,
                                  nlohmann::json& document);
 
+// Here and below, the arguments are converted tables model.inputs.
+bool has_currents(const nlohmann::json& inputs);
+
+// Removes the inputs that `later_inputs` give in the other form: as a series or as one array.
+void erase_replaced_inputs(const nlohmann::json& later_inputs, nlohmann::json& earlier_inputs);
+
+// Fails if the job file's `given_inputs` replace one component of currents that are a series, or
+// become one. `has_both_components` applies to the replaced currents.
+Result<void> require_both_components(const nlohmann::json& given_inputs,
+                                     const nlohmann::json& later_inputs,
+                                     const nlohmann::json& earlier_inputs,
+                                     bool has_both_components);
+
 }  // namespace parareal::cli

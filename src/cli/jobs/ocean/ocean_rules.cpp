@@ -3,12 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "cli/jobs/ocean/current_adjuster.h"
 #include "cli/jobs/ocean/ocean_inheritance.h"
-#include "common/limits.h"
+#include "cli/jobs/ocean/ocean_input_reader.h"
 #include "netcdf/input/input_report.h"
 #include "netcdf/ocean/ocean_field.h"
 #include "ocean_heat/problem/inputs.h"
@@ -60,19 +59,21 @@ Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step
                     table["start_date"].dump());
 }
 
-// Adds the array NAME_range for each input that is split into parts and needs one.
-void add_input_ranges(netcdf::InputArrays& arrays) {
-  for (const auto& [name, array] : arrays) {
-    if (std::span(array.values).size_bytes() <= size_t{kMaxBlobSizeBytes} ||
-        name.ends_with("velocity"))
-      continue;
-    double minimum = NAN, maximum = NAN;
-    for (const double value : array.values) {
-      minimum = std::fmin(minimum, value);
-      maximum = std::fmax(maximum, value);
-    }
-    arrays[name + ocean_heat::kRangeSuffix] = {{2}, {minimum, maximum}};
+// Sets the clock of a job that starts a chain, and checks the grid of one that continues it.
+Result<void> apply_start(const ContinuationSource& source,
+                         const std::optional<LoadedJob>& earlier_job, const json& given_table,
+                         const netcdf::ModelInputs& inputs, json& document, LoadedJob& job) {
+  if (source.kind == Kind::kRawFile)
+    return apply_raw_file_date(inputs, source.raw_step_index, document, job);
+  if (!earlier_job) {
+    apply_initial_date(inputs, document, job);
+    return {};
   }
+  const bool has_layer_edges = given_table.contains(json::json_pointer("/region/layer_edges_m"));
+  if (source.kind == Kind::kRun && !has_layer_edges) return {};
+  if (source.kind == Kind::kRestartFile)
+    RETURN_IF_ERROR(require_open_edges(*earlier_job, given_table, document["model"]));
+  return require_equal_layers(*earlier_job, given_table, document["model"]);
 }
 
 // Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
@@ -96,9 +97,7 @@ std::vector<std::string> find_ineffective_keys(const json& given_table, const js
   check_key("depth_m", has_levels && has_floor, "model.inputs give the levels and the floor");
   check_key("seed", has_temperature || (has_floor && inputs.contains(kInitialStateInputName)),
             "neither the floor nor the initial state is generated");
-  check_key("peak_current_m_s",
-            inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"),
-            "model.inputs give the currents");
+  check_key("peak_current_m_s", has_currents(inputs), "model.inputs give the currents");
   for (const char* key : {"vertical_diffusivity_m2_s", "convection"}) {
     check_key(key, has_one_level, "the grid has one level");
   }
@@ -124,39 +123,28 @@ double estimate_ocean_memory_bytes(const pb::Problem& problem) {
 
 class OceanRules : public ModelRules {
  public:
-  Result<void> read_inputs(const ContinuationSource& source,
-                           const std::optional<LoadedJob>& earlier_job,
-                           const std::filesystem::path& job_directory, InputCache& cache,
-                           json& document, LoadedJob& job) const override {
+  Result<ConvertedInputs> read_inputs(const ContinuationSource& source,
+                                      const std::optional<LoadedJob>& earlier_job,
+                                      const std::filesystem::path& job_directory, InputCache& cache,
+                                      json& document, LoadedJob& job) const override {
     const json given_table = document["model"];
-    netcdf::InputArrays grid;
-    if (earlier_job && source.kind == Kind::kRun) {
-      inherit_open_edges(*earlier_job, document);
-      grid = get_inherited_grid(*earlier_job);
-    }
-    const auto read = [&](json& table) {
-      Result<netcdf::ModelInputs> result = netcdf::read_ocean_inputs(table, job_directory, grid);
-      if (result) add_input_ranges(result->arrays);
-      return result;
-    };
-    const Result<netcdf::ModelInputs> inputs =
-        cache.read_inputs(document["model"], job_directory, read, job, grid);
+    Result<ConvertedInputs> inputs =
+        collect_ocean_inputs(source, earlier_job, job_directory, cache, document, job);
     RETURN_IF_ERROR(inputs);
-    if (source.kind == Kind::kRawFile)
-      return apply_raw_file_date(*inputs, source.raw_step_index, document, job);
-    if (!earlier_job) {
-      apply_initial_date(*inputs, document, job);
-      return {};
-    }
-    const bool has_layer_edges = given_table.contains(json::json_pointer("/region/layer_edges_m"));
-    if (source.kind == Kind::kRun && !has_layer_edges) return {};
-    if (source.kind == Kind::kRestartFile)
-      RETURN_IF_ERROR(require_open_edges(*earlier_job, given_table, document["model"]));
-    return require_equal_layers(*earlier_job, given_table, document["model"]);
+    apply_inputs(*inputs, document["model"], job);
+    RETURN_IF_ERROR(apply_start(source, earlier_job, given_table, inputs->details, document, job));
+    return inputs;
   }
 
-  bool is_given_input(const std::string& name) const override {
-    return std::ranges::count(netcdf::kOceanFieldTypes, name, &netcdf::OceanFieldType::name) > 0;
+  std::string find_unrepeated_input(const std::string& name, const json& inputs) const override {
+    if (name == ocean_heat::kFaceVelocitiesName)
+      return has_currents(inputs) ? "" : "eastward_velocity or northward_velocity";
+    const bool is_repeated =
+        inputs.contains(name) ||
+        (name.ends_with("velocity") && inputs.contains(ocean_heat::kFaceVelocitiesName));
+    const bool is_given =
+        std::ranges::count(netcdf::kOceanFieldTypes, name, &netcdf::OceanFieldType::name) > 0;
+    return is_given && !is_repeated ? name : "";
   }
 
   Result<void> inherit_keys(const LoadedJob& earlier_job, const json& earlier_table, json& document,

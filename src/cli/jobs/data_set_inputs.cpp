@@ -1,0 +1,180 @@
+#include "cli/jobs/data_set_inputs.h"
+
+#include <cstring>
+#include <set>
+
+#include "cli/client/remote_data_set.h"
+#include "common/data_set_limits.h"
+#include "job/job_json.h"
+#include "job/json_reader.h"
+#include "netcdf/input/input_report.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kDescriptionFormat = 1;
+
+netcdf::InputResult<netcdf::Decision> parse_initial_date(const json& date) {
+  if (date.contains("choices")) return netcdf::parse_missing_key(date);
+  return netcdf::Decision{date.value("reading", ""), date.value("source", "")};
+}
+
+Result<void> check_state(const json& status) {
+  const std::string name = status.at("name"), state = status.at("state");
+  if (state == "incomplete") {
+    return make_error(ErrorCode::kConflict, "the import of data set {:?} is incomplete; repeat it",
+                      name);
+  }
+  if (state == "damaged") {
+    return make_error(ErrorCode::kConflict,
+                      "every copy of {} parts of data set {:?} is lost; repeat its import",
+                      status.at("unavailable_blob_count").dump(), name);
+  }
+  if (status.at("description").value("format", json()) == kDescriptionFormat) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the description of data set {:?} has format={}; expected {}", name,
+                    status.at("description").value("format", json()).dump(), kDescriptionFormat);
+}
+
+Result<void> download_input(ClusterClient& client, const std::string& data_set_id,
+                            const pb::ModelInput& input, ConvertedInputs& inputs) {
+  const Digest& digest = input.blob().digest();
+  if (inputs.arrays.contains(digest)) return {};
+  const BlobReader read_blob =
+      std::bind_front(download_data_set_blob, std::ref(client), data_set_id);
+  Result<std::string> bytes = read_blob(digest);
+  RETURN_IF_ERROR(bytes);
+  if (input.is_series())
+    return add_series_source(*std::move(bytes), read_blob, data_set_id, inputs.series);
+  std::vector<double> values(bytes->size() / sizeof(double));
+  std::memcpy(values.data(), bytes->data(), std::span(values).size_bytes());
+  inputs.arrays[digest] = std::make_shared<const std::vector<double>>(std::move(values));
+  return {};
+}
+
+Result<void> add_data_set(ClusterClient& client, const std::string& name, ConvertedInputs& inputs) {
+  const Result<json> status = get_data_set_status(client, name);
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(check_state(*status));
+  const json& description = status->at("description");
+  const json entries = description.value("inputs", json::object());
+  const Result<pb::Job> job =
+      parse_job({{"steps", 1}, {"slices", 1}, {"model", {{"inputs", entries}}}});
+  RETURN_IF_ERROR(job);
+  const bool is_ocean = description.value("model", "") == "ocean-heat";
+  if (std::exchange(inputs.is_ocean, is_ocean) != is_ocean && !inputs.entries.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data set {:?} was imported for another model than the preceding ones", name);
+  }
+  for (const auto& [input_name, entry] : entries.items()) {
+    if (inputs.entries.emplace(input_name, entry).first.value() == entry) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data set {:?} differs from the preceding ones in the input {}; expected the "
+                      "same grid, and each other input once",
+                      name, input_name);
+  }
+  for (const pb::ModelInput& input : job->problem().model().inputs())
+    RETURN_IF_ERROR(download_input(client, status->at("data_set_id"), input, inputs));
+  if (description.contains("region")) inputs.region = description["region"];
+  if (entries.contains("initial_temperature")) {
+    inputs.details.initial_date =
+        parse_initial_date(description.value("initial_date", json::object()));
+  }
+  json report = description.value("report", json::object());
+  for (json& input : report["inputs"]) {
+    input["decisions"]["data_set"] =
+        netcdf::describe_decision({status->at("name"), fmt::format("key {}", kDataSetKey)});
+  }
+  merge_input_reports(report, inputs.details.report);
+  return {};
+}
+
+}  // namespace
+
+void merge_input_reports(const json& addition, json& report) {
+  if (addition.contains("grid")) report["grid"] = addition["grid"];
+  for (const json inputs = addition.value("inputs", json());
+       const auto& [name, input] : inputs.items()) {
+    report["inputs"][name] = input;
+  }
+}
+
+json describe_data_set(const ConvertedInputs& inputs) {
+  const netcdf::InputResult<netcdf::Decision>& date = inputs.details.initial_date;
+  json description{{"format", kDescriptionFormat},
+                   {"model", inputs.is_ocean ? "ocean-heat" : "plug-in"},
+                   {"inputs", inputs.entries},
+                   {"report", inputs.details.report},
+                   {"initial_date", date ? netcdf::describe_decision(*date)
+                                         : netcdf::describe_missing_key(date.error())}};
+  if (!inputs.region.is_null()) description["region"] = inputs.region;
+  return json::parse(format_json(description));  // Paths need not be valid UTF-8.
+}
+
+Result<std::vector<std::string>> extract_data_set_names(json& model_table) {
+  const json::json_pointer pointer = json::json_pointer("/inputs") / kDataSetKey;
+  if (!model_table.value("inputs", json()).is_object() || !model_table.contains(pointer) ||
+      model_table[pointer].is_object()) {
+    return std::vector<std::string>();
+  }
+  const json value = model_table[pointer];
+  model_table["inputs"].erase(kDataSetKey);
+  const json names = value.is_array() ? value : json::array({value});
+  if (!names.empty() && names.size() < kMaxJobDataSetCount &&
+      std::ranges::all_of(names, &json::is_string)) {
+    return names.get<std::vector<std::string>>();
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.{}={} is invalid; expected the name of a data set, or a list of "
+                    "1 to {} names",
+                    kDataSetKey, format_json(value), kMaxJobDataSetCount - 1);
+}
+
+Result<ConvertedInputs> download_data_sets(Connection& connection,
+                                           const std::vector<std::string>& names) {
+  const auto attribute_error = [](const Error& error) {
+    return make_error(error.code, "model.inputs.{}: {}", kDataSetKey, error.message);
+  };
+  ConvertedInputs inputs;
+  for (const std::string& name : names) {
+    const Result<ClusterClient*> client = connection.get_client();
+    if (!client) return attribute_error(client.error());
+    if (const Result<void> added = add_data_set(**client, name, inputs); !added)
+      return attribute_error(added.error());
+  }
+  return inputs;
+}
+
+Result<void> download_series_indexes(const RemoteRun& run, LoadedJob& job) {
+  std::map<std::string, std::string> ids_by_index_sha256;
+  for (const std::string& data_set_id : job.job.data_set_ids()) {
+    const Result<json> status = get_data_set_status(run.get_client(), data_set_id);
+    RETURN_IF_ERROR(status);
+    for (const json& entry : status->value(json::json_pointer("/description/inputs"), json()))
+      ids_by_index_sha256[entry.value("index_sha256", "")] = data_set_id;
+  }
+  for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+    if (!input.is_series()) continue;
+    Result<std::string> index = run.download_bytes(input.blob().digest());
+    RETURN_IF_ERROR(index);
+    const std::string& data_set_id = ids_by_index_sha256[format_hex(input.blob().digest())];
+    BlobReader read_part = std::bind_front(&RemoteRun::download_bytes, run);
+    if (!data_set_id.empty())
+      read_part = std::bind_front(download_data_set_blob, std::ref(run.get_client()), data_set_id);
+    RETURN_IF_ERROR(add_series_source(*std::move(index), read_part, data_set_id, job.series));
+  }
+  return {};
+}
+
+void assign_data_set_ids(LoadedJob& job) {
+  std::set<std::string> ids;
+  for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+    if (input.is_series()) ids.insert(job.series.at(input.blob().digest())->data_set_id);
+  }
+  ids.erase("");
+  job.job.mutable_data_set_ids()->Assign(ids.begin(), ids.end());
+}
+
+}  // namespace parareal::cli

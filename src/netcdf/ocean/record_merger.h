@@ -1,0 +1,38 @@
+// Returns a field's converted records by ascending time. Those at one time become one record.
+#pragma once
+
+#include "netcdf/ocean/batch_converter.h"
+
+namespace parareal::netcdf {
+
+struct MergedRecord {
+  const SelectedRecord* source;  // The first at its time.
+  std::vector<double> values;    // In the layout of the WaterMask.
+};
+
+// The constructor's arguments must outlive the merger.
+class RecordMerger {
+ public:
+  RecordMerger(const OceanField& field, const InputPlan& plan, const TargetGrid& grid,
+               const WaterMask& mask, bool is_streamed)
+      : converter_(field, grid, mask, plan.records, is_streamed),
+        remaining_records_(plan.records),
+        record_size_(mask.size()) {}
+
+  bool has_record() const { return !remaining_records_.empty(); }
+  InputResult<MergedRecord> read_record();
+  // Of the latest batch.
+  const std::vector<float>& get_valid_fractions() const { return batch_.field.valid_fractions; }
+
+ private:
+  // Removes the first of `remaining_records_`.
+  InputResult<std::vector<double>> take_values();
+
+  BatchConverter converter_;
+  std::span<const SelectedRecord> remaining_records_;
+  const size_t record_size_;
+  ConvertedRecords batch_;
+  size_t batch_offset_ = 0;
+};
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,23 @@
+// What a holder of a data set's record does with a DataSetRequest.
+#pragma once
+
+#include "protocol/membership/catalog.h"
+
+namespace parareal {
+
+// An incomplete data set, and a temporary one that no run has named, expire this long after the
+// latest Open request.
+inline constexpr double kIncompleteRetentionDays = 7;
+inline constexpr double kTemporaryRetentionDays = 1;
+
+// Returns whether `value` is to be proposed. A request that is refused needs no new version.
+bool apply_data_set_request(pb::Register& value, const pb::DataSetRequest& request,
+                            const Catalog& catalog, int64_t wall_time_ms);
+
+// `value` is decided and not deleted, and apply_data_set_request would not change it. The answer
+// omits the references of deleted runs.
+pb::ClientResponse answer_data_set_request(const pb::Register& value,
+                                           const pb::DataSetRequest& request,
+                                           const Catalog& catalog);
+
+}  // namespace parareal

@@ -1,0 +1,34 @@
+// Finds out whether a part of a data set, for which a run's task waits, is lost.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/context/node_context.h"
+
+namespace parareal {
+
+class PartLossCheck {
+ public:
+  explicit PartLossCheck(NodeContext& context) : context_(context) {}
+
+  // Asks every storage node for the report's awaited_part_digest, if it has one.
+  void handle_report(const std::string& run_id, const pb::RecordReport& report);
+  // The failure "input_lost", if all storage nodes have denied a part for kInputLossTimeout, and
+  // have just done so again.
+  std::optional<pb::Failure> find_loss() const;
+
+ private:
+  struct Denials {
+    std::string input_name;
+    Instant first_time;
+    Instant last_time;
+  };
+
+  NodeContext& context_;
+  std::map<Digest, Denials> denials_;
+  std::set<Digest> searched_digests_;
+  CallbackGuard guard_;
+};
+
+}  // namespace parareal

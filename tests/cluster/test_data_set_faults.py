@@ -1,0 +1,126 @@
+"""Data sets while imports are interrupted, and storage nodes fail, leave or are recovered."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from support import faults
+from support.data_sets import (
+    StartCluster,
+    find_blob_files,
+    import_forcing,
+    list_blobs,
+    list_data_sets,
+    make_file_inputs,
+    write_forced_job,
+    write_forcing,
+)
+from support.harness import Cluster, wait_until
+from support.scenarios import HEARTBEAT_OPTIONS, kill_nodes
+
+FULL_PART_SIZE_BYTES = 4 << 20
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    write_forcing(tmp_path)
+    return tmp_path
+
+
+def write_reading_job(directory: Path) -> Path:
+    """Its run reads every part of the data set."""
+    return write_forced_job(directory, {"data_set": "forcing"}, steps=796)
+
+
+def assert_readable(cluster: Cluster, directory: Path) -> None:
+    cluster.run("verify", cluster.complete_run(write_reading_job(directory)), "--serial")
+
+
+def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> None:
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    write_forcing(directory, day_count=1000)
+    job_path = write_forced_job(directory, make_file_inputs(), name="forcing")
+
+    def count_blobs() -> int:
+        status = cluster.send_request(0, "GET", "/v1/data-sets/forcing").body
+        return int(status.get("blob_count", 0))
+
+    with cluster.start("input", "import", job_path) as process:
+        wait_until(lambda: count_blobs() >= 4)
+        process.send_signal(signal.SIGKILL)
+    assert list_data_sets(cluster)["forcing"]["state"] == "incomplete"
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    cluster.kill_node(2)
+    status = cluster.read_json("input", "import", job_path)
+    assert status["state"] == "complete"
+    assert status["uploaded_bytes"] <= status["size_bytes"] - 2 * FULL_PART_SIZE_BYTES
+    cluster.start_nodes()
+    digests = list_blobs(cluster)
+    wait_until(lambda: all(len(find_blob_files(cluster, digest)) == 3 for digest in digests))
+
+    cluster.run("input", "delete", "forcing")
+    wait_until(lambda: not any(find_blob_files(cluster, digest) for digest in digests))
+
+
+def test_three_copies_survive_two_lost_disks_at_a_time(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    import_forcing(cluster, directory)
+    digests = list_blobs(cluster)
+    for node_indexes in ((0, 1), (2, 3), ()):
+        wait_until(lambda: all(len(find_blob_files(cluster, digest)) == 3 for digest in digests))
+        wait_until(lambda: list_data_sets(cluster)["forcing"]["degraded_blob_count"] == 0)
+        faults.replace_disks(cluster, *node_indexes)
+    assert_readable(cluster, directory)
+
+
+def test_lost_part_fails_runs_until_the_import_is_repeated(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    import_forcing(cluster, directory)
+    blobs = list_blobs(cluster)
+    digest = next(digest for digest in blobs if blobs[digest] == FULL_PART_SIZE_BYTES)
+    for path in find_blob_files(cluster, digest).values():
+        path.write_bytes(bytes(FULL_PART_SIZE_BYTES))
+    run_id = cluster.submit(write_reading_job(directory))
+    error = cluster.wait_for_state(run_id, "failed", "complete")["error"]
+    assert error["code"] == "input_lost"
+    assert digest in error["message"]
+    status = list_data_sets(cluster)["forcing"]
+    assert (status["state"], status["unavailable_blob_count"]) == ("damaged", 1)
+    refusal = cluster.run("submit", write_reading_job(directory), exit_code=2).stderr
+    assert "repeat its import" in refusal
+
+    status = import_forcing(cluster, directory)
+    assert (status["state"], status["uploaded_bytes"]) == ("complete", FULL_PART_SIZE_BYTES)
+    assert_readable(cluster, directory)
+
+
+def test_removed_node_hands_over_the_only_intact_copies(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    import_forcing(cluster, directory, "--copies", 4)
+    for digest, size_bytes in list_blobs(cluster).items():
+        for index in range(3):
+            faults.get_blob_path(cluster, index, digest).write_bytes(b"\1" * size_bytes)
+    cluster.run("cluster", "remove", "node-3")
+    assert_readable(cluster, directory)
+
+
+def test_recovered_minority_keeps_the_data_set_and_its_references(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    import_forcing(cluster, directory)
+    run_id = cluster.submit(write_reading_job(directory))
+    kill_nodes(cluster, *range(4))
+    (data_set,) = cluster.recover("--without", "node-2,node-3")["data_sets"]
+    assert (data_set["name"], data_set["state"]) == ("forcing", "complete")
+    cluster.start_nodes()
+    assert run_id in cluster.run("input", "delete", "forcing", exit_code=2).stderr
+    cluster.run("wait", run_id)
+    cluster.run("verify", run_id, "--serial")
