@@ -1,186 +1,246 @@
+// Preconditioned conjugate gradients, in a layout in which the triangular solves are vectorized.
+//
+// A cell of such a solve depends on its western and southern neighbours, so the cells on a diagonal
+// are independent. A *front* holds one diagonal of a band of kBandRowCount rows: lane r of front t is
+// the cell of row band * kBandRowCount + r with t = band * width + column + r. Sums over cells keep
+// the order [row][column], on which the bits of stored runs' currents depend.
 #include "ocean_heat/support/poisson_solver.h"
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 #include <cstdint>
-#include <numeric>
+#include <span>
+#include <utility>
+
+#include "ocean_heat/support/aligned_vector.h"
+#include "ocean_heat/support/poisson_matrix.h"
+
+// No vector crosses a call: every function that has one is inlined into one with its instruction set.
+#pragma GCC diagnostic ignored "-Wpsabi"
 
 namespace parareal::ocean_heat {
 namespace {
 
-using Vector = std::vector<double>;
+constexpr int64_t kBandRowCount = 16;
 
-// A value for each cell, and a row of zeros before and after them.
-class PaddedVector {
- public:
-  explicit PaddedVector(const PoissonProblem& problem)
-      : offset_(problem.column_count), values_(problem.sources.size() + 2 * offset_) {}
+using FrontArray = AlignedVector<double>;  // 0 wherever the grid has no cell.
 
-  double operator[](int64_t cell) const { return values_[offset_ + cell]; }
-  double& operator[](int64_t cell) { return values_[offset_ + cell]; }
+struct FrontLayout {
+  explicit FrontLayout(const PoissonProblem& problem)
+      : column_count(problem.column_count),
+        row_count(std::ssize(problem.sources) / column_count),
+        width(std::max(column_count, kBandRowCount)),
+        band_offset((width - kBandRowCount + 1) * kBandRowCount),
+        end_index(get_row_index(row_count - 1) / kBandRowCount * kBandRowCount +
+                  column_count * kBandRowCount) {}
 
- private:
-  int64_t offset_;
-  Vector values_;
+  int64_t get_begin_index() const { return band_offset; }
+  // Of the row's first cell. Each further column adds kBandRowCount.
+  int64_t get_row_index(int64_t row) const {
+    const int64_t lane = row % kBandRowCount;
+    return get_begin_index() + (row / kBandRowCount * width + lane) * kBandRowCount + lane;
+  }
+
+  // Calls visit(index in [row][column], index in a FrontArray) in the order of the former.
+  [[gnu::always_inline]] void visit_cells(const auto& visit) const {
+    for (int64_t row = 0; row < row_count; ++row) {
+      const int64_t row_index = get_row_index(row);
+#pragma GCC unroll 4
+      for (int64_t column = 0; column < column_count; ++column)
+        visit(row * column_count + column, row_index + column * kBandRowCount);
+    }
+  }
+
+  FrontArray make_array(std::span<const double> values = {}) const {
+    FrontArray array(end_index + band_offset);
+    if (!values.empty())
+      visit_cells([&](int64_t cell, int64_t index) { array[index] = values[cell]; });
+    return array;
+  }
+
+  double compute_dot_product(const FrontArray& first, const FrontArray& second) const {
+    double sum = 0;
+    visit_cells([&](int64_t, int64_t index) { sum += first[index] * second[index]; });
+    return sum;
+  }
+
+  int64_t column_count;
+  int64_t row_count;
+  int64_t width;
+  // From the front of a cell in a band's last row to that of its northern neighbour.
+  int64_t band_offset;
+  int64_t end_index;
 };
 
-// The matrix A of a problem, and its modified incomplete Cholesky factorization
-// M = (P + L) P^-1 (P + L^T), where L is the strictly lower part of A and P holds the pivots.
-class PoissonMatrix {
+struct Iteration {
+  Iteration(const PoissonProblem& problem, const PoissonDiagonals& matrix)
+      : layout(problem),
+        west(layout.make_array(problem.west_conductances)),
+        south(layout.make_array(problem.south_conductances)),
+        diagonal(layout.make_array(matrix.diagonal)),
+        inverse_pivots(layout.make_array(matrix.inverse_pivots)),
+        residual(layout.make_array(problem.sources)) {}
+
+  const FrontLayout layout;
+  FrontArray west, south, diagonal, inverse_pivots, residual;
+  FrontArray solution = layout.make_array();
+  FrontArray direction = layout.make_array();
+  FrontArray product = layout.make_array();  // A direction, or M^-1 residual.
+};
+
+template <typename Vector, int... kLanes>
+class Passes {
  public:
-  explicit PoissonMatrix(const PoissonProblem& problem)
-      : west_(problem.west_conductances),
-        south_(problem.south_conductances),
-        boundary_(problem.boundary_conductances),
-        stride_(problem.column_count),
-        cell_count_(std::ssize(west_)) {
-    west_.resize(cell_count_ + stride_);
-    south_.resize(cell_count_ + stride_);
-    boundary_.resize(cell_count_);
-    for (int64_t cell = 0; cell < cell_count_; ++cell) {
-      diagonal_.push_back(west_[cell] + south_[cell] + get_east(cell) + get_north(cell) +
-                          boundary_[cell]);
+  explicit Passes(Iteration& state)
+      : begin_(state.layout.get_begin_index() / kLaneCount),
+        end_(state.layout.end_index / kLaneCount),
+        band_offset_(state.layout.band_offset / kLaneCount),
+        west_(get_vectors(state.west)),
+        south_(get_vectors(state.south)),
+        diagonal_(get_vectors(state.diagonal)),
+        inverse_pivots_(get_vectors(state.inverse_pivots)),
+        residual_(get_vectors(state.residual)),
+        solution_(get_vectors(state.solution)),
+        direction_(get_vectors(state.direction)),
+        product_(get_vectors(state.product)) {}
+
+  // residual -= step_length * product, and then product = (P + L)^-1 residual. Returns whether no
+  // residual exceeds `tolerance`.
+  [[gnu::always_inline]] bool solve_lower_triangle(double step_length, double tolerance) const {
+    auto is_small = Vector{} == 0;
+    for (int64_t front = begin_; front < end_; front += kVectorCount) {
+#pragma GCC unroll 8
+      for (int64_t part = 0; part < kVectorCount; ++part) {
+        const int64_t index = front + part;
+        const Vector residual = residual_[index] -= step_length * product_[index];
+        is_small = (residual < 0 ? -residual : residual) <= tolerance ? is_small : 0;
+        product_[index] =
+            inverse_pivots_[index] * (residual + sum_lower_terms(product_, index, part));
+      }
     }
-    remove_null_space();
-    compute_pivots();
+    return (is_small[kLanes] && ...);
   }
 
-  // output = A input. Returns the dot product of both.
-  double multiply_vector(const PaddedVector& input, PaddedVector& output) const {
-    double dot_product = 0;
-    for (int64_t cell = 0; cell < cell_count_; ++cell) {
-      output[cell] = diagonal_[cell] * input[cell] - sum_lower_terms(input, cell) -
-                     sum_upper_terms(input, cell);
-      dot_product += input[cell] * output[cell];
+  // product = (P + L^T)^-1 P product.
+  [[gnu::always_inline]] void solve_upper_triangle() const {
+    for (int64_t front = end_ - kVectorCount; front >= begin_; front -= kVectorCount) {
+#pragma GCC unroll 8
+      for (int64_t part = 0; part < kVectorCount; ++part) {
+        const int64_t index = front + part;
+        product_[index] += inverse_pivots_[index] * sum_upper_terms(product_, index, part);
+      }
     }
-    return dot_product;
   }
 
-  // output = M^-1 input. Returns the dot product of both.
-  double apply_preconditioner(const Vector& input, PaddedVector& output) const {
-    visit_wavefronts([&](int64_t cell) {
-      output[cell] = inverse_pivots_[cell] * (input[cell] + sum_lower_terms(output, cell));
-    });
-    visit_wavefronts([&](int64_t index) {
-      const int64_t cell = cell_count_ - 1 - index;
-      output[cell] += inverse_pivots_[cell] * sum_upper_terms(output, cell);
-    });
-    return std::inner_product(input.begin(), input.end(), &output[0], 0.0);
+  [[gnu::always_inline]] void advance_direction(double step_length, double direction_weight) const {
+    for (int64_t index = begin_; index < end_; ++index) {
+      solution_[index] += step_length * direction_[index];
+      direction_[index] = product_[index] + direction_weight * direction_[index];
+    }
+  }
+
+  // product = A direction.
+  [[gnu::always_inline]] void multiply_direction() const {
+    for (int64_t front = end_ - kVectorCount; front >= begin_; front -= kVectorCount) {
+#pragma GCC unroll 8
+      for (int64_t part = 0; part < kVectorCount; ++part) {
+        const int64_t index = front + part;
+        product_[index] = diagonal_[index] * direction_[index] -
+                          sum_lower_terms(direction_, index, part) -
+                          sum_upper_terms(direction_, index, part);
+      }
+    }
   }
 
  private:
-  double get_east(int64_t cell) const { return west_[cell + 1]; }
-  double get_north(int64_t cell) const { return south_[cell + stride_]; }
+  static constexpr int64_t kLaneCount = sizeof...(kLanes);
+  static constexpr int64_t kVectorCount = kBandRowCount / kLaneCount;  // The parts of a front.
 
-  double sum_lower_terms(const PaddedVector& values, int64_t cell) const {
-    return south_[cell] * values[cell - stride_] + west_[cell] * values[cell - 1];
-  }
-  double sum_upper_terms(const PaddedVector& values, int64_t cell) const {
-    return get_north(cell) * values[cell + stride_] + get_east(cell) * values[cell + 1];
-  }
+  static Vector* get_vectors(FrontArray& array) { return reinterpret_cast<Vector*>(array.data()); }
 
-  // Visits each cell after its western and southern neighbours. Along a row, each would wait for
-  // the last one's result, whereas the cells on a diagonal of a band of rows are independent.
-  void visit_wavefronts(const auto& visit) const {
-    constexpr int64_t kBandRowCount = 8;
-    int64_t band = 0;
-    for (; band + kBandRowCount * stride_ <= cell_count_; band += kBandRowCount * stride_) {
-      for (int64_t diagonal = 0; diagonal < stride_ + kBandRowCount - 1; ++diagonal) {
-        const int64_t end_row = std::min(diagonal + 1, kBandRowCount);
-        for (int64_t row = std::max<int64_t>(diagonal + 1 - stride_, 0); row < end_row; ++row) {
-          visit(band + row * (stride_ - 1) + diagonal);
-        }
-      }
-    }
-    for (int64_t cell = band; cell < cell_count_; ++cell) visit(cell);
+  [[gnu::always_inline]] Vector sum_lower_terms(const Vector* values, int64_t index,
+                                                int64_t part) const {
+    const int64_t west_index = index - kVectorCount;
+    const int64_t below_index = (part == 0 ? index + kVectorCount - band_offset_ : west_index) - 1;
+    const Vector south_values = __builtin_shufflevector(values[below_index], values[west_index],
+                                                        (kLanes + kLaneCount - 1)...);
+    return south_[index] * south_values + west_[index] * values[west_index];
   }
 
-  // A constant can be added to x on each closed set of connected cells. A larger diagonal entry in
-  // one of its cells selects the solution that is 0 there, and makes A positive definite.
-  void remove_null_space() {
-    std::vector<bool> is_visited(cell_count_);
-    std::vector<int64_t> stack;
-    const auto visit_cell = [&](int64_t cell, double conductance) {
-      if (conductance == 0 || is_visited[cell]) return;
-      is_visited[cell] = true;
-      stack.push_back(cell);
-    };
-    for (int64_t root = cell_count_ - 1; root >= 0; --root) {
-      if (is_visited[root]) continue;
-      bool is_closed = true;
-      visit_cell(root, 1);
-      while (!stack.empty()) {
-        const int64_t cell = stack.back();
-        stack.pop_back();
-        is_closed = is_closed && boundary_[cell] == 0;
-        visit_cell(cell - 1, west_[cell]);
-        visit_cell(cell + 1, get_east(cell));
-        visit_cell(cell - stride_, south_[cell]);
-        visit_cell(cell + stride_, get_north(cell));
-      }
-      if (is_closed) diagonal_[root] = diagonal_[root] > 0 ? 2 * diagonal_[root] : 1;
-    }
+  [[gnu::always_inline]] Vector sum_upper_terms(const Vector* values, int64_t index,
+                                                int64_t part) const {
+    const int64_t east_index = index + kVectorCount;
+    const int64_t above_index =
+        (part == kVectorCount - 1 ? index - kVectorCount + band_offset_ : east_index) + 1;
+    const Vector north_terms =
+        __builtin_shufflevector(south_[east_index] * values[east_index],
+                                south_[above_index] * values[above_index], (kLanes + 1)...);
+    return north_terms + west_[east_index] * values[east_index];
   }
 
-  void compute_pivots() {
-    // The share of the dropped fill-in that moves to the diagonal. At 1, pivots vanish in bays.
-    constexpr double kFillShare = 0.99;
-    constexpr double kMinRelativePivot = 1e-3;
-    inverse_pivots_.resize(cell_count_);
-    for (int64_t cell = 0; cell < cell_count_; ++cell) {
-      double pivot = diagonal_[cell];
-      if (const double west = west_[cell]; west > 0) {
-        pivot -= west * (west + kFillShare * get_north(cell - 1)) * inverse_pivots_[cell - 1];
-      }
-      if (const double south = south_[cell]; south > 0) {
-        const int64_t neighbour = cell - stride_;
-        pivot -= south * (south + kFillShare * get_east(neighbour)) * inverse_pivots_[neighbour];
-      }
-      inverse_pivots_[cell] = 1 / std::max(pivot, kMinRelativePivot * diagonal_[cell]);
-    }
-  }
-
-  // Padded with one row of zeros.
-  Vector west_;
-  Vector south_;
-
-  Vector boundary_;
-  int64_t stride_;
-  int64_t cell_count_;
-  Vector diagonal_;
-  Vector inverse_pivots_;
+  // In vectors.
+  const int64_t begin_, end_, band_offset_;
+  Vector *west_, *south_, *diagonal_, *inverse_pivots_;
+  Vector *residual_, *solution_, *direction_, *product_;
 };
+
+// Returns whether it has converged.
+template <typename Vector, int... kLanes>
+[[gnu::always_inline]] inline bool run_iterations(Iteration& state, double residual_tolerance) {
+  const Passes<Vector, kLanes...> passes(state);
+  const FrontLayout& layout = state.layout;
+  const int64_t max_iteration_count = 100 + 10 * layout.row_count * layout.column_count;
+  double previous_norm = 1;
+  double step_length = 0;
+  for (int64_t iteration = 0; iteration < max_iteration_count; ++iteration) {
+    if (passes.solve_lower_triangle(step_length, residual_tolerance)) {
+      passes.advance_direction(step_length, /*direction_weight=*/0);
+      return true;
+    }
+    passes.solve_upper_triangle();
+    const double norm = layout.compute_dot_product(state.residual, state.product);
+    if (!(norm > 0)) break;
+    passes.advance_direction(step_length, norm / std::exchange(previous_norm, norm));
+    passes.multiply_direction();
+    step_length = norm / layout.compute_dot_product(state.direction, state.product);
+  }
+  return false;
+}
+
+using Vector2 [[gnu::vector_size(16)]] = double;
+using Vector4 [[gnu::vector_size(32)]] = double;
+using Vector8 [[gnu::vector_size(64)]] = double;
+
+[[gnu::target("avx2")]] bool run_avx2_iterations(Iteration& state, double tolerance) {
+  return run_iterations<Vector4, 0, 1, 2, 3>(state, tolerance);
+}
+
+[[gnu::target("avx512f")]] bool run_avx512_iterations(Iteration& state, double tolerance) {
+  return run_iterations<Vector8, 0, 1, 2, 3, 4, 5, 6, 7>(state, tolerance);
+}
+
+bool run_fastest_iterations(Iteration& state, double tolerance, int max_lane_count) {
+  if (max_lane_count >= 8 && __builtin_cpu_supports("avx512f"))
+    return run_avx512_iterations(state, tolerance);
+  if (max_lane_count >= 4 && __builtin_cpu_supports("avx2"))
+    return run_avx2_iterations(state, tolerance);
+  return run_iterations<Vector2, 0, 1>(state, tolerance);
+}
 
 }  // namespace
 
-// Preconditioned conjugate gradients.
-Result<Vector> solve_poisson_problem(const PoissonProblem& problem, double residual_tolerance) {
-  const PoissonMatrix matrix(problem);
-  const int64_t cell_count = std::ssize(problem.sources);
-  const int64_t max_iteration_count = 100 + 10 * cell_count;
-  Vector solution(cell_count);
-  PaddedVector direction(problem), product(problem);
-  Vector residual = problem.sources;
-  double previous_norm = 1;
-  for (int64_t iteration = 0; iteration < max_iteration_count; ++iteration) {
-    const auto is_small = [&](double value) { return std::abs(value) <= residual_tolerance; };
-    if (std::ranges::all_of(residual, is_small)) return solution;
-    const double norm = matrix.apply_preconditioner(residual, product);
-    if (!(norm > 0)) break;
-    const double direction_weight = norm / previous_norm;
-    previous_norm = norm;
-    for (int64_t cell = 0; cell < cell_count; ++cell) {
-      direction[cell] = product[cell] + direction_weight * direction[cell];
-    }
-    const double step_length = norm / matrix.multiply_vector(direction, product);
-    for (int64_t cell = 0; cell < cell_count; ++cell) {
-      solution[cell] += step_length * direction[cell];
-      residual[cell] -= step_length * product[cell];
-    }
+Result<std::vector<double>> solve_poisson_problem(const PoissonProblem& problem,
+                                                  double residual_tolerance, int max_lane_count) {
+  Iteration state(problem, factorize_poisson_matrix(problem));
+  if (!run_fastest_iterations(state, residual_tolerance, max_lane_count)) {
+    return make_error(ErrorCode::kModelFailure,
+                      "the Poisson solver did not reach residual_tolerance={} on {} cells",
+                      residual_tolerance, problem.sources.size());
   }
-  return make_error(ErrorCode::kModelFailure,
-                    "the Poisson solver did not reach residual_tolerance={} on {} cells",
-                    residual_tolerance, cell_count);
+  std::vector<double> solution(problem.sources.size());
+  state.layout.visit_cells(
+      [&](int64_t cell, int64_t index) { solution[cell] = state.solution[index]; });
+  return solution;
 }
 
 }  // namespace parareal::ocean_heat
