@@ -86,6 +86,7 @@ class Client:
         """Returns the solve slots that the queue can use, or that it needs to end by `deadline`."""
         query = f"?deadline_at_ms={round(1000 * deadline.timestamp())}" if deadline else ""
         return Demand.parse_json(self._transport.request_json("GET", f"/v1/cluster/demand{query}"))
+
     def import_inputs(
         self,
         job: Mapping[str, object] | str | os.PathLike[str],

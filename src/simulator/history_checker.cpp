@@ -87,7 +87,8 @@ KnowledgeSnapshot HistoryChecker::record_request(const pb::ClientRequest& reques
       }
     }
   }
-  run.may_be_cancelled |= request.has_cancel_run() || request.has_delete_run();
+  run.may_be_cancelled |= request.has_cancel_run() || request.has_delete_run() ||
+                          !request.submit().job().data_set_ids().empty();
   run.may_be_deleted |= request.has_delete_run();
   return snapshot;
 }
@@ -140,7 +141,8 @@ void HistoryChecker::check_error(const pb::ClientRequest& request,
   }
   const bool is_valid_conflict = has_error(response, ErrorCode::kConflict) &&
                                  request.has_submit() &&
-                                 (run.serialized_jobs.size() > 1 || run.may_be_deleted);
+                                 (run.serialized_jobs.size() > 1 || run.may_be_deleted ||
+                                  !request.submit().job().data_set_ids().empty());
   loop_.require(is_valid_conflict, "answer: unexpected error_code={} for run {}: {}",
                 response.error_code(), run_id, response.error_message());
 }

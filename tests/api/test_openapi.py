@@ -217,7 +217,7 @@ def test_client_without_the_token_gets_nothing(cluster, api, make_job, token):
     run_id = cluster.complete_run(make_job())
     sha256 = cluster.get_accepted_events(run_id)[0]["sha256"]
     parameters = {"run_id": run_id, "sha256": sha256, "node_name": cluster.nodes[1]["name"]}
-    parameters["model_name"] = "cooling"
+    parameters |= {"model_name": "cooling", "data_set": "forcing"}
     public_operations = {key for key, value in OPERATIONS.items() if value[2].get("security") == []}
     assert public_operations == PUBLIC_OPERATIONS
 

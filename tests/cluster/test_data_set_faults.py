@@ -48,9 +48,10 @@ def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> 
     with cluster.start("input", "import", job_path) as process:
         wait_until(lambda: count_blobs() >= 4)
         process.send_signal(signal.SIGKILL)
-    assert list_data_sets(cluster)["forcing"]["state"] == "incomplete"
     cluster.stop_nodes()
     cluster.start_nodes()
+    # The restarted holders of a record need each other to catch up.
+    assert list_data_sets(cluster)["forcing"]["state"] == "incomplete"
     cluster.kill_node(2)
     status = cluster.read_json("input", "import", job_path)
     assert status["state"] == "complete"

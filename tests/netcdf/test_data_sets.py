@@ -69,7 +69,7 @@ def test_job_replaces_inputs_of_its_data_set(cluster: Cluster, directory: Path) 
     replacements = {
         "initial_temperature": make_input(time_index=100),
         "surface_temperature": make_input(time_index=3),
-        "surface_heat_flux": make_input(units="W/m2", positive="down"),
+        "surface_heat_flux": make_input("uo", units="W/m2", positive="down"),
     }
     file_job = write_forced_job(directory, make_file_inputs() | replacements)
     replacements["surface_heat_flux"]["series"] = True
@@ -122,7 +122,7 @@ def test_data_set_outlasts_the_runs_that_need_it(cluster: Cluster, directory: Pa
     data_set = client.import_inputs(import_path, name="needed", copies=2)
     assert (data_set.state, data_set.copies) == ("complete", 2)
     run = client.submit_job(write_forced_job(directory, {"data_set": "needed"}))
-    run.wait()
+    cluster.run("wait", run.run_id)
     assert [entry.run_ids for entry in client.list_data_sets() if entry.name == "needed"] == [
         (run.run_id,)
     ]
@@ -132,7 +132,7 @@ def test_data_set_outlasts_the_runs_that_need_it(cluster: Cluster, directory: Pa
         assert "is unknown" in cluster.run(command, data_set.data_set_id, exit_code=2).stderr
     assert data_set.data_set_id not in cluster.run("list").stdout
     cluster.run("input", "delete", run.run_id, exit_code=2)
-    run.delete()
+    cluster.run("delete", run.run_id)
     client.delete_data_set("needed")
     assert "needed" not in list_data_sets(cluster)
     assert client.import_inputs(import_path, name="needed").data_set_id != data_set.data_set_id

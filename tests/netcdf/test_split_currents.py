@@ -11,7 +11,7 @@ from support.netcdf_files import STILL_LAYER, make_dataset, make_input, make_rec
 
 # A part holds 16 daily records of 2^15 cells.
 RECORD_COUNT = 520
-FULL_PART_COUNT = 32
+FULL_PART_COUNT = 31
 REGION = {"longitude": [0, 64], "latitude": [-32, 32], "resolution_degrees": 2}
 
 

@@ -28,7 +28,9 @@ class PoissonMatrix {
     compute_pivots();
   }
 
-  PoissonDiagonals release_diagonals() { return {std::move(diagonal_), std::move(inverse_pivots_)}; }
+  PoissonDiagonals release_diagonals() {
+    return {std::move(diagonal_), std::move(inverse_pivots_)};
+  }
 
  private:
   double get_east(int64_t cell) const { return west_[cell + 1]; }

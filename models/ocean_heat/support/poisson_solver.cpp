@@ -1,9 +1,9 @@
 // Preconditioned conjugate gradients, in a layout in which the triangular solves are vectorized.
 //
 // A cell of such a solve depends on its western and southern neighbours, so the cells on a diagonal
-// are independent. A *front* holds one diagonal of a band of kBandRowCount rows: lane r of front t is
-// the cell of row band * kBandRowCount + r with t = band * width + column + r. Sums over cells keep
-// the order [row][column], on which the bits of stored runs' currents depend.
+// are independent. A *front* holds one diagonal of a band of kBandRowCount rows: lane r of front t
+// is the cell of row band * kBandRowCount + r with t = band * width + column + r. Sums over cells
+// keep the order [row][column], on which the bits of stored runs' currents depend.
 #include "ocean_heat/support/poisson_solver.h"
 
 #include <algorithm>
@@ -15,7 +15,8 @@
 #include "ocean_heat/support/aligned_vector.h"
 #include "ocean_heat/support/poisson_matrix.h"
 
-// No vector crosses a call: every function that has one is inlined into one with its instruction set.
+// No vector crosses a call: every function that has one is inlined into one with its instruction
+// set.
 #pragma GCC diagnostic ignored "-Wpsabi"
 
 namespace parareal::ocean_heat {

@@ -23,6 +23,7 @@ struct PoissonProblem {
 // Returns x with no residual above `residual_tolerance`. Uses only correctly rounded operations in
 // a fixed order, so every CPU computes the same bits, with vectors of any `max_lane_count`.
 Result<std::vector<double>> solve_poisson_problem(const PoissonProblem& problem,
-                                                  double residual_tolerance, int max_lane_count = 8);
+                                                  double residual_tolerance,
+                                                  int max_lane_count = 8);
 
 }  // namespace parareal::ocean_heat

@@ -31,7 +31,8 @@ PartReader make_part_reader(const LoadedJob& job) {
     const Result<std::string> blob = job.load_blob(demand.awaited_part().blob().digest());
     RETURN_IF_ERROR(blob);
     if (blob->size() != bytes.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "a part has size_bytes={}; expected {}", blob->size(), bytes.size());
+      return make_error(ErrorCode::kInvalidArgument, "a part has size_bytes={}; expected {}",
+                        blob->size(), bytes.size());
     }
     std::ranges::copy(std::as_bytes(std::span(*blob)), bytes.begin());
     return {};
@@ -127,7 +128,7 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   std::vector<std::span<const double>> inputs;
   for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
     std::span<const double>& values = inputs.emplace_back();
-    if (is_later_part(input.name())) continue;
+    if (input.is_series() || is_later_part(input.name())) continue;
     RETURN_IF_ERROR(store_input(input, job));
     values = *job.arrays.at(input.blob().digest());
   }
@@ -141,8 +142,8 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
     std::ranges::copy(**array, values.begin());
     return {};
   };
-  Result<std::unique_ptr<ModelInstance>> instance =
-      ModelInstance::create(**model, job.get_problem(), {inputs, make_part_reader(job)}, read_input);
+  Result<std::unique_ptr<ModelInstance>> instance = ModelInstance::create(
+      **model, job.get_problem(), {inputs, make_part_reader(job)}, read_input);
   if (!instance) return job.attribute_error(instance.error());
   if (job.get_problem().has_scheme()) {
     const int64_t size_bytes = (*instance)->get_info().value_count * int64_t{sizeof(double)};

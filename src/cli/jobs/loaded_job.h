@@ -65,7 +65,7 @@ struct LoadedJob {
   // Adds any missing input to `arrays`, unless it is a series.
   Result<void> load_all_inputs();
   // In the order of the problem's inputs. Requires all of them in `arrays`. A series is empty.
-  std::vector<std::span<const double>> get_inputs() const;
+  InputValues get_inputs() const;
   // Stores an array, and returns the entry of model.inputs that refers to it.
   nlohmann::json add_array(const std::vector<int64_t>& shape, std::vector<double> values);
   // Prefixes the message with `source`.

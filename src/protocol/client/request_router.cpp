@@ -220,8 +220,9 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
   }
   return make_error_response(
       make_error(ErrorCode::kUnavailable,
-                 "run_id={} is unavailable: too few of its {} record holders answered; {}",
-                 summary.run_id(), summary.holders_size(), remedy));
+                 "{}={} is unavailable: too few of its {} record holders answered; {}",
+                 summary.is_data_set() ? "data_set_id" : "run_id", summary.run_id(),
+                 summary.holders_size(), remedy));
 }
 
 void route_request(NodeContext& context, const std::string& run_id,

@@ -1,0 +1,194 @@
+// A data set lasts for as long as a run needs it, keeps its copies, and is freed afterwards.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kPartCount = 12;
+constexpr uint64_t kSeedCount = 60;
+
+pb::Blob make_part(int index) {
+  pb::Blob blob;
+  blob.set_digest(compute_digest(std::to_string(index)));
+  blob.set_size_bytes(1000);
+  return blob;
+}
+
+class DataSetClient {
+ public:
+  explicit DataSetClient(SimulatedCluster& cluster) : cluster_(cluster) { open_data_set(); }
+
+  const std::string& get_id() const { return id_; }
+
+  pb::ClientRequest make_request(const std::function<void(pb::DataSetRequest&)>& edit) const {
+    pb::ClientRequest request;
+    request.mutable_data_set()->set_name("forcing");
+    request.mutable_data_set()->set_data_set_id(id_);
+    edit(*request.mutable_data_set());
+    return request;
+  }
+  pb::ClientRequest make_deletion() const {
+    return make_request(&pb::DataSetRequest::mutable_delete_data_set);
+  }
+
+  void open_data_set() {
+    id_ = cluster_.execute_request(make_request(&pb::DataSetRequest::mutable_open)).run().run_id();
+  }
+  pb::ClientResponse store_parts(int part_count) {
+    SimulatedNode& node = cluster_.get_nodes()[0];
+    const pb::ClientRequest request = make_request([&](pb::DataSetRequest& data_set) {
+      for (int index = 0; index < part_count; ++index)
+        node.receive_blob(*data_set.mutable_store_blobs()->add_blobs() = make_part(index));
+    });
+    cluster_.get_loop().run_for(1s);
+    return cluster_.execute_request(node, request);
+  }
+  void import_parts() {
+    ASSERT_EQ(store_parts(kPartCount).SerializeAsString(), "");
+    const pb::ClientRequest request = make_request([](pb::DataSetRequest& data_set) {
+      for (int index = 0; index < kPartCount; ++index)
+        *data_set.mutable_complete()->add_blobs() = make_part(index);
+    });
+    ASSERT_EQ(cluster_.execute_request(request).run().data_set().blob_count(), kPartCount);
+  }
+  bool is_deleted() {
+    return cluster_.execute_request(make_request(&pb::DataSetRequest::mutable_get))
+        .is_run_deleted();
+  }
+  std::multiset<std::string> list_copy_domains(int part_index) {
+    std::multiset<std::string> domains;
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.is_running() && node.get_disk().has_durable_blob(make_part(part_index).digest()))
+        domains.insert(node.get_config().failure_domain);
+    }
+    return domains;
+  }
+
+ private:
+  SimulatedCluster& cluster_;
+  std::string id_;
+};
+
+pb::ClientRequest make_submission(const Scenario& scenario, const DataSetClient& data_set) {
+  pb::Job job = scenario.get_job();
+  job.add_data_set_ids(data_set.get_id());
+  return make_submit_request("scenario", job);
+}
+
+// Returns whether the run was acknowledged.
+bool race_submission_and_deletion(uint64_t seed) {
+  Scenario scenario({.seed = seed});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  EventLoop& loop = scenario.get_loop();
+  DataSetClient data_set(cluster);
+  data_set.import_parts();
+  loop.run_for(5s);
+  const auto draw_delay = [&] { return loop.get_random().draw_duration(0ms, 100ms); };
+  cluster.get_network().set_filter([&](const NetworkMessage&) { return draw_delay() > 10ms; });
+  std::optional<pb::ClientResponse> submission, deletion;
+  loop.schedule(draw_delay(), [&] {
+    cluster.retry_request(make_submission(scenario, data_set),
+                          [&](const pb::ClientResponse& response) { submission = response; });
+  });
+  loop.schedule(draw_delay(), [&] {
+    cluster.retry_request(data_set.make_deletion(),
+                          [&](const pb::ClientResponse& response) { deletion = response; });
+  });
+  SimulatedNode& node = scenario.get_node(static_cast<int>(seed % 5));
+  loop.schedule(draw_delay(), [&] { node.crash(CrashKind::kPowerLoss); });
+  loop.run_for(20s);
+  node.start();
+  cluster.get_network().set_filter(nullptr);
+  loop.run_for(2min);
+  EXPECT_EQ(scenario.get_violation(), "");
+  const bool is_acknowledged = submission.value().error_code() == 0;
+  EXPECT_NE(is_acknowledged, data_set.is_deleted());
+  EXPECT_TRUE(deletion.value().error_code() != 0 || data_set.is_deleted());
+  EXPECT_EQ(data_set.list_copy_domains(0).empty(), !is_acknowledged);
+  return is_acknowledged;
+}
+
+TEST(DataSetTest, NoAcknowledgedRunLosesItsDataSetToAConcurrentDeletion) {
+  std::set<bool> outcomes;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    outcomes.insert(race_submission_and_deletion(seed));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(DataSetTest, DeletionThatFoundTheRunUnknownFailsAfterItsConfirmation) {
+  Scenario scenario;
+  DataSetClient data_set(scenario.get_cluster());
+  data_set.import_parts();
+  ASSERT_EQ(
+      scenario.get_cluster().execute_request(make_submission(scenario, data_set)).error_code(), 0);
+  pb::Envelope delayed_message;
+  scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
+    if (parse_envelope(message).has_heartbeat()) delayed_message = parse_envelope(message);
+  });
+  scenario.get_loop().run_for(2s);
+  pb::ClientRequest& request = *delayed_message.mutable_forwarded_request()->mutable_request();
+  request.mutable_data_set()->mutable_delete_data_set()->add_stale_references()->set_run_id(
+      scenario.get_run_id());
+  delayed_message.set_run_id(data_set.get_id());
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.receive_message(delayed_message.SerializeAsString());
+  scenario.get_loop().run_for(20s);
+  EXPECT_FALSE(data_set.is_deleted());
+}
+
+TEST(DataSetTest, PartsKeepOneCopyInEachFailureDomainAndNoneOnComputeNodes) {
+  const ReferenceSet references;
+  SimulatedCluster cluster(references, {});
+  for (const char* domain : {"a", "b", "c", "a", "b", "c", "a", "a"}) cluster.add_node({domain});
+  cluster.add_node({.failure_domain = "d", .role = pb::NODE_ROLE_COMPUTE});
+  cluster.wait_until_formed();
+  DataSetClient data_set(cluster);
+  ASSERT_EQ(data_set.store_parts(kPartCount + 1).error_message(), "");
+  data_set.import_parts();
+  for (const int node_index : {0, 1, 2, 3}) {
+    cluster.get_nodes()[node_index].crash(CrashKind::kPowerLoss);
+    cluster.get_loop().run_for(2min);
+    for (int index = 0; index < kPartCount; ++index)
+      EXPECT_EQ(data_set.list_copy_domains(index), (std::multiset<std::string>{"a", "b", "c"}));
+  }
+  // The content does not have this one.
+  EXPECT_TRUE(data_set.list_copy_domains(kPartCount).empty());
+}
+
+TEST(DataSetTest, ImportIsRefusedWithoutSpaceInTwoFailureDomains) {
+  Scenario scenario({.node_count = 3});
+  DataSetClient data_set(scenario.get_cluster());
+  for (const int node_index : {1, 2}) scenario.get_node(node_index).get_disk().set_full(true);
+  scenario.get_loop().run_for(5s);
+  EXPECT_TRUE(has_error(data_set.store_parts(1), ErrorCode::kResourceExhausted));
+}
+
+TEST(DataSetTest, OnlyAnImportThatIsAbandonedForAWeekExpires) {
+  const ReferenceSet references;
+  SimulatedCluster cluster(references, {.heartbeat_interval = 5min});
+  for (int index = 0; index < 3; ++index) cluster.add_node();
+  cluster.wait_until_formed();
+  DataSetClient abandoned(cluster);
+  ASSERT_EQ(abandoned.store_parts(1).error_message(), "");
+  cluster.get_loop().run_for(std::chrono::days(6));
+  abandoned.open_data_set();
+  cluster.get_loop().run_for(std::chrono::days(6));
+  EXPECT_EQ(abandoned.list_copy_domains(0).size(), 3);
+  cluster.get_loop().run_for(std::chrono::days(2));
+  EXPECT_TRUE(abandoned.is_deleted());
+  EXPECT_TRUE(abandoned.list_copy_domains(0).empty());
+
+  DataSetClient completed(cluster);
+  completed.import_parts();
+  cluster.get_loop().run_for(std::chrono::days(8));
+  EXPECT_EQ(completed.list_copy_domains(0).size(), 3);
+}
+
+}  // namespace
+}  // namespace parareal::simulator
