@@ -43,7 +43,7 @@ class PartResolution : public std::enable_shared_from_this<PartResolution> {
 
   void add_series(int input_index, const Result<std::string>& index) {
     if (!index) return callback_(index.error());
-    const Result<Series> series = parse_series(*index);
+    const Result<InputSeries> series = parse_series(*index);
     if (!series) return callback_(series.error());
     const std::string& name = job_.problem().model().inputs(input_index).name();
     for (const SizedDigest& blob : series->list_blobs()) {

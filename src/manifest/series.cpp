@@ -33,7 +33,7 @@ std::vector<Value> decode_values(const ManifestAttributes& attributes, const cha
   return values;
 }
 
-int64_t compute_record_size_bytes(const Series& series) {
+int64_t compute_record_size_bytes(const InputSeries& series) {
   return std::accumulate(series.record_shape.begin(), series.record_shape.end(),
                          int64_t{sizeof(double)}, std::multiplies());
 }
@@ -52,26 +52,26 @@ Result<void> validate_record_shape(const std::vector<int64_t>& shape) {
 
 }  // namespace
 
-int64_t Series::count_records() const {
+int64_t InputSeries::count_records() const {
   int64_t record_count = 0;
   for (const SeriesPart& part : parts) record_count += part.record_count;
   return record_count;
 }
 
-std::vector<int64_t> Series::get_shape() const {
+std::vector<int64_t> InputSeries::get_shape() const {
   std::vector<int64_t> shape = record_shape;
   shape.insert(shape.begin(), count_records());
   return shape;
 }
 
-std::vector<SizedDigest> Series::list_blobs() const {
+std::vector<SizedDigest> InputSeries::list_blobs() const {
   std::vector<SizedDigest> blobs;
   for (const SeriesPart& part : parts)
     blobs.insert(blobs.end(), part.blobs.begin(), part.blobs.end());
   return blobs;
 }
 
-std::string encode_series(const Series& series) {
+std::string encode_series(const InputSeries& series) {
   Manifest manifest{.attributes = {{kShapeKey, encode_values(series.record_shape)}}};
   for (const SeriesPart& part : series.parts) {
     ManifestEntry entry{.path = fmt::format("{:06}", manifest.entries.size()),
@@ -83,10 +83,10 @@ std::string encode_series(const Series& series) {
   return encode_manifest(manifest);
 }
 
-Result<Series> parse_series(std::string_view index) {
+Result<InputSeries> parse_series(std::string_view index) {
   const Result<Manifest> manifest = parse_manifest(index);
   RETURN_IF_ERROR(manifest);
-  Series series{.record_shape = decode_values<int64_t>(manifest->attributes, kShapeKey)};
+  InputSeries series{.record_shape = decode_values<int64_t>(manifest->attributes, kShapeKey)};
   RETURN_IF_ERROR(validate_record_shape(series.record_shape));
   for (const ManifestEntry& entry : manifest->entries) {
     SeriesPart part{.record_count = entry.size_bytes / compute_record_size_bytes(series),
@@ -102,7 +102,7 @@ Result<Series> parse_series(std::string_view index) {
                     kShapeKey);
 }
 
-SeriesSelection select_records(const Series& series, int64_t first_record_index,
+SeriesSelection select_records(const InputSeries& series, int64_t first_record_index,
                                int64_t end_record_index) {
   SeriesSelection selection{{.record_shape = series.record_shape}};
   for (int64_t record_index = 0; const SeriesPart& part : series.parts) {
@@ -138,7 +138,7 @@ Result<void> SeriesEncoder::add_record(std::span<const double> values, int64_t r
   return ++part_.record_count == max_record_count ? write_part() : Result<void>();
 }
 
-Result<Series> SeriesEncoder::finish() {
+Result<InputSeries> SeriesEncoder::finish() {
   RETURN_IF_ERROR(write_part());
   return std::move(series_);
 }

@@ -25,7 +25,7 @@ struct SeriesPart {
   bool operator==(const SeriesPart&) const = default;
 };
 
-struct Series {
+struct InputSeries {
   std::vector<int64_t> record_shape{};  // Empty if a record is one value.
   std::vector<SeriesPart> parts{};
 
@@ -34,21 +34,21 @@ struct Series {
   std::vector<int64_t> get_shape() const;
   // In the order of the values, and so possibly with repetitions.
   std::vector<SizedDigest> list_blobs() const;
-  bool operator==(const Series&) const = default;
+  bool operator==(const InputSeries&) const = default;
 };
 
 // Returns the index of a series with at least one part.
-std::string encode_series(const Series& series);
+std::string encode_series(const InputSeries& series);
 // Decodes and validates an untrusted index. Fails with kInvalidArgument.
-Result<Series> parse_series(std::string_view index);
+Result<InputSeries> parse_series(std::string_view index);
 
 struct SeriesSelection {
-  Series series;
+  InputSeries series;
   int64_t first_record_index = 0;  // In the original series.
 };
 
 // Returns the parts that have any of the records [first_record_index, end_record_index).
-SeriesSelection select_records(const Series& series, int64_t first_record_index,
+SeriesSelection select_records(const InputSeries& series, int64_t first_record_index,
                                int64_t end_record_index);
 
 // Cuts a stream of records into parts. It buffers at most 4 MiB, or one record.
@@ -68,14 +68,14 @@ class SeriesEncoder {
   // their inner parts if it counts from a common origin, such as a fixed date.
   Result<void> add_record(std::span<const double> values, int64_t record_number,
                           std::span<const double> summary = {});
-  Result<Series> finish();
+  Result<InputSeries> finish();
 
  private:
   Result<void> write_part();
 
   const BlobWriter write_blob_;
   const SummaryMerger merge_summaries_;
-  Series series_;
+  InputSeries series_;
   SeriesPart part_;
   int64_t part_number_ = 0;
   std::vector<double> values_;  // Of `part_`.

@@ -10,7 +10,8 @@ using testing::Field;
 using testing::HasSubstr;
 
 // Each value of a record is its number, and a part's summary is the number of its last record.
-Series encode_records(int64_t first_number, int64_t end_number, int64_t record_value_count = 3) {
+InputSeries encode_records(int64_t first_number, int64_t end_number,
+                           int64_t record_value_count = 3) {
   SeriesEncoder encoder(
       {record_value_count},
       [](const SizedDigest& blob, std::span<const double> values) {
@@ -30,8 +31,8 @@ Series encode_records(int64_t first_number, int64_t end_number, int64_t record_v
 auto has_record_count(int64_t count) { return Field(&SeriesPart::record_count, count); }
 
 TEST(SeriesTest, OverlappingSeriesShareTheirInnerParts) {
-  const Series first = encode_records(10, 200);
-  const Series second = encode_records(63, 192);
+  const InputSeries first = encode_records(10, 200);
+  const InputSeries second = encode_records(63, 192);
   ASSERT_THAT(first.parts, ElementsAre(has_record_count(54), has_record_count(64),
                                        has_record_count(64), has_record_count(8)));
   EXPECT_THAT(second.parts, ElementsAre(has_record_count(1), first.parts[1], first.parts[2]));
@@ -39,13 +40,13 @@ TEST(SeriesTest, OverlappingSeriesShareTheirInnerParts) {
 }
 
 TEST(SeriesTest, IndexRoundTripsWithRecordsOfSeveralChunks) {
-  const Series series = encode_records(0, 2, kManifestChunkSizeBytes / 8 + 1);
+  const InputSeries series = encode_records(0, 2, kManifestChunkSizeBytes / 8 + 1);
   EXPECT_EQ(series.list_blobs().size(), 4);
   EXPECT_EQ(*parse_series(encode_series(series)), series);
 }
 
 TEST(SeriesTest, SelectionHasExactlyThePartsOfItsRecords) {
-  const Series series = encode_records(0, 256);
+  const InputSeries series = encode_records(0, 256);
   const SeriesSelection selection = select_records(series, 64, 129);
   EXPECT_EQ(selection.first_record_index, 64);
   EXPECT_THAT(selection.series.parts, ElementsAre(series.parts[1], series.parts[2]));

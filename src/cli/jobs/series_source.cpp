@@ -6,7 +6,7 @@ namespace parareal::cli {
 
 Result<void> add_series_source(std::string index, BlobReader read_part, std::string data_set_id,
                                SeriesSources& sources) {
-  const Result<Series> series = parse_series(index);
+  const Result<InputSeries> series = parse_series(index);
   RETURN_IF_ERROR(series);
   const Digest index_digest = compute_digest(index);
   SeriesSource source{std::move(index), {}, std::move(read_part), std::move(data_set_id)};

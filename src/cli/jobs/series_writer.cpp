@@ -65,7 +65,7 @@ Result<std::vector<double>> SeriesWriter::add_series(
     time_since_progress_ = {};
     print_note(fmt::format("{}: {} of {} records converted", name, index + 1, stream.record_count));
   }
-  Result<Series> series = encoder.finish();
+  Result<InputSeries> series = encoder.finish();
   RETURN_IF_ERROR(series);
   std::vector<double> summary;
   for (SeriesPart& part : series->parts) {

@@ -7,7 +7,7 @@
 
 namespace parareal {
 
-SeriesReader::SeriesReader(Digest index_digest, const Series& series)
+SeriesReader::SeriesReader(Digest index_digest, const InputSeries& series)
     : index_digest_(std::move(index_digest)),
       blobs_(series.list_blobs()),
       next_blob_index_(blobs_.size()),
@@ -25,7 +25,7 @@ Result<SeriesReader> SeriesReader::open(const pb::ModelInput& input, const PartR
   demand.mutable_awaited_part()->set_input_digest(input.blob().digest());
   std::string index(input.blob().size_bytes(), '\0');
   RETURN_IF_ERROR(read_part(demand, std::as_writable_bytes(std::span(index))));
-  const Result<Series> series = parse_series(index);
+  const Result<InputSeries> series = parse_series(index);
   if (!series) {
     return make_error(ErrorCode::kInvalidArgument, "model.inputs.{}: {}", input.name(),
                       series.error().message);

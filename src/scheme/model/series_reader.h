@@ -32,7 +32,7 @@ class SeriesReader {
   std::optional<pb::InputDemand::Part> find_upcoming_part(size_t skipped_count) const;
 
  private:
-  SeriesReader(Digest index_digest, const Series& series);
+  SeriesReader(Digest index_digest, const InputSeries& series);
   size_t find_blob_index(int64_t value_index) const;
   pb::InputDemand::Part describe_part(size_t blob_index) const;
 
