@@ -40,6 +40,7 @@ std::optional<DrainObstacle> find_drain_obstacle(const pb::ClusterStatus& cluste
   if (member.mode() != pb::NODE_MODE_DRAINING) {
     return DrainObstacle{"not_draining", "its mode is not draining"};
   }
+  if (member.role() == pb::NODE_ROLE_COMPUTE) return std::nullopt;
   if (const int64_t count = count_references(list); count > 0) {
     return DrainObstacle{
         "referenced",

@@ -219,7 +219,7 @@ class Cluster(Client):
         self._update_proxy_pids()
         return process
 
-    def start_compute_node(self, name: str, **keys: object) -> subprocess.Popen[bytes]:
+    def start_compute_node(self, name: str, /, **keys: object) -> subprocess.Popen[bytes]:
         """Starts a compute node from a copy of node 0's configuration, without waiting for it."""
         directory = self.directory.resolve() / name
         directory.mkdir(exist_ok=True)

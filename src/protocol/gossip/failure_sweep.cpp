@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kInitialWindowSize = 4;
 constexpr size_t kWindowGrowthFactor = 16;
 // By then the survivors have chosen each other as neighbours.
-constexpr Intervals kSurvivorLifetime{15};
+constexpr Intervals kSurvivorContactTime{15};
+constexpr int kMinContactCount = 8;
 
 }  // namespace
 
@@ -21,15 +22,14 @@ void FailureSweep::record_contact(const std::string& name) {
   if (runtime.has_elapsed(last_contact_time_, kRefutationTimeout)) probe_times_.clear();
   last_contact_time_ = runtime.get_time();
   context_.membership.set_isolated(false);
-  if (!runtime.has_elapsed(probed_at_, kSurvivorLifetime) || !neighbours_.contains(name))
-    contact_times_[name] = runtime.get_time();
+  contact_times_[name] = runtime.get_time();
 }
 
-std::vector<std::string> FailureSweep::list_survivors() const {
+std::vector<std::string> FailureSweep::list_responsive_names() const {
   std::vector<std::string> names;
-  if (context_.runtime.has_elapsed(probed_at_, kSurvivorLifetime)) return names;
   for (const std::string& name : std::views::keys(contact_times_)) {
-    if (context_.membership.is_alive(name)) names.push_back(name);
+    const pb::Member* member = context_.membership.find(name);
+    if (member && !is_suspected_or_removed(*member)) names.push_back(name);
   }
   return names;
 }
@@ -37,24 +37,32 @@ std::vector<std::string> FailureSweep::list_survivors() const {
 std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   const Runtime& runtime = context_.runtime;
   std::erase_if(contact_times_, [&](const auto& entry) {
-    return runtime.has_elapsed(entry.second, kSurvivorLifetime);
+    return runtime.has_elapsed(entry.second, kSuspicionTimeout);
   });
   // A node that misses its ticks is overloaded, and more handshakes would sustain that.
-  if (pause > Duration(0) || last_contact_time_ == kDistantPast ||
-      context_.membership.is_isolated() || find_gap(1).silent_members.empty()) {
+  const bool is_sweeping = pause == Duration(0) && last_contact_time_ != kDistantPast &&
+      !context_.membership.is_isolated() && !find_gap(1).empty();
+  if (is_sweeping) swept_at_ = runtime.get_time();
+  const bool should_probe = !runtime.has_elapsed(swept_at_, kSurvivorContactTime) && runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
+  std::vector<const pb::Member*> members;
+  if (is_sweeping) {
+    if (should_probe && find_gap(window_size_ + 1).size() > window_size_)
+      window_size_ = std::max(kInitialWindowSize, window_size_ * kWindowGrowthFactor);
+    members = find_gap(window_size_);
+    check_timeouts(members);
+  } else {
     window_size_ = 0;
     probe_times_.clear();
-    return {};
   }
-  const bool should_probe = runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
-  if (should_probe && find_gap(window_size_ + 1).silent_members.size() > window_size_)
-    window_size_ = std::max(kInitialWindowSize, window_size_ * kWindowGrowthFactor);
-  Gap gap = find_gap(window_size_);
-  check_timeouts(gap.silent_members);
   if (!should_probe) return {};
-  // Its answers show that this node's own link works.
-  if (gap.end_member) gap.silent_members.push_back(gap.end_member);
-  return std::move(gap.silent_members);
+  // The survivors show that this node's own link works, and replace its dead neighbours.
+  const std::vector<std::string> names = list_responsive_names();
+  auto contact_count = std::ranges::count_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
+  for (const std::string& name : names) {
+    if (!neighbours_.contains(name) && contact_count++ < kMinContactCount)
+      members.push_back(context_.membership.find(name));
+  }
+  return members;
 }
 
 void FailureSweep::check_timeouts(const std::vector<const pb::Member*>& probed_members) {
@@ -85,16 +93,15 @@ bool FailureSweep::is_silent(const std::string& name) const {
   return context_.runtime.has_elapsed(time, kSuspicionTimeout);
 }
 
-FailureSweep::Gap FailureSweep::find_gap(size_t max_size) const {
-  Gap gap;
+std::vector<const pb::Member*> FailureSweep::find_gap(size_t max_size) const {
+  std::vector<const pb::Member*> members;
   for (const std::string& name : neighbours_.get_successor_names()) {
     const pb::Member* member = context_.membership.find(name);
     if (!member || is_suspected_or_removed(*member)) continue;
-    if (!is_silent(name)) gap.end_member = member;
-    if (gap.end_member || gap.silent_members.size() == max_size) break;
-    gap.silent_members.push_back(member);
+    if (members.size() == max_size || !is_silent(name)) break;
+    members.push_back(member);
   }
-  return gap;
+  return members;
 }
 
 }  // namespace parareal

@@ -17,30 +17,26 @@ class FailureSweep {
 
   // Call it for the heartbeats of all nodes.
   void record_contact(const std::string& name);
-  // The live nodes that have sent a heartbeat since the latest sweep began, if that was recently.
-  // They may be the only ones that a rumor can reach.
-  std::vector<std::string> list_survivors() const;
+  // The unsuspected nodes that have just sent a heartbeat, neighbours or not. After a mass failure
+  // they are the only ones that a rumor reaches.
+  std::vector<std::string> list_responsive_names() const;
   // Returns the nodes that must get a heartbeat now. `pause` is as in Neighbours::handle_tick.
   std::vector<const pb::Member*> handle_tick(Duration pause);
 
  private:
-  // The first unsuspected successors.
-  struct Gap {
-    std::vector<const pb::Member*> silent_members;
-    const pb::Member* end_member = nullptr;  // The next one, if it sends heartbeats.
-  };
-
   void check_timeouts(const std::vector<const pb::Member*>& probed_members);
   bool is_silent(const std::string& name) const;
-  Gap find_gap(size_t max_size) const;
+  // The unsuspected successors before the first one that is not silent.
+  std::vector<const pb::Member*> find_gap(size_t max_size) const;
 
   NodeContext& context_;
   Neighbours& neighbours_;
   size_t window_size_ = 0;                        // 0 between sweeps.
   std::map<std::string, Instant> probe_times_;    // Of the first probe of each silent successor.
-  std::map<std::string, Instant> contact_times_;  // Recorded during a sweep, and shortly after.
+  std::map<std::string, Instant> contact_times_;  // Of the last kSuspicionTimeout.
   Instant last_contact_time_ = kDistantPast;
   Instant probed_at_ = kDistantPast;
+  Instant swept_at_ = kDistantPast;
 };
 
 }  // namespace parareal

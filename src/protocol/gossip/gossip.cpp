@@ -264,7 +264,7 @@ void Gossip::contact_next_dead_member() {
 void Gossip::send_rumors() {
   // A start number that is announced and then lost would mark the disk as old.
   if (!context_.metadata.is_durable(1)) return;
-  if (neighbours_.get_live_names().empty() && failure_sweep_.list_survivors().empty()) return;
+  if (neighbours_.get_live_names().empty() && failure_sweep_.list_responsive_names().empty()) return;
   pb::Envelope message;
   pb::Rumors& rumors = *message.mutable_rumors();
   context_.membership.get_table().take_rumors(*rumors.mutable_members());
@@ -282,12 +282,12 @@ std::set<std::string> Gossip::choose_rumor_recipients(const pb::Rumors& rumors) 
   Runtime& runtime = context_.runtime;
   const std::vector<std::string> live_names = neighbours_.get_live_names();
   std::set<std::string> names;
-  add_random_names(runtime, failure_sweep_.list_survivors(), names);
   if (!rumors.runs().empty()) {
     names.insert(live_names.begin(), live_names.end());
     return names;
   }
-  add_random_names(runtime, live_names, names);
+  add_random_names(runtime, failure_sweep_.list_responsive_names(), names);
+  if (names.size() < kRumorFanout) add_random_names(runtime, live_names, names);
   // Clients ask the storage nodes, whose views should therefore not differ for long.
   const std::vector<std::string> storage_names = neighbours_.get_live_storage_names();
   if (!runtime.is_compute_node() && storage_names != live_names)
