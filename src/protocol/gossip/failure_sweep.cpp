@@ -41,9 +41,10 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   });
   // A node that misses its ticks is overloaded, and more handshakes would sustain that.
   const bool is_sweeping = pause == Duration(0) && last_contact_time_ != kDistantPast &&
-      !context_.membership.is_isolated() && !find_gap(1).empty();
+                           !context_.membership.is_isolated() && !find_gap(1).empty();
   if (is_sweeping) swept_at_ = runtime.get_time();
-  const bool should_probe = !runtime.has_elapsed(swept_at_, kSurvivorContactTime) && runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
+  const bool should_probe = !runtime.has_elapsed(swept_at_, kSurvivorContactTime) &&
+                            runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
   std::vector<const pb::Member*> members;
   if (is_sweeping) {
     if (should_probe && find_gap(window_size_ + 1).size() > window_size_)
@@ -57,7 +58,8 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   if (!should_probe) return {};
   // The survivors show that this node's own link works, and replace its dead neighbours.
   const std::vector<std::string> names = list_responsive_names();
-  auto contact_count = std::ranges::count_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
+  auto contact_count =
+      std::ranges::count_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
   for (const std::string& name : names) {
     if (!neighbours_.contains(name) && contact_count++ < kMinContactCount)
       members.push_back(context_.membership.find(name));

@@ -264,7 +264,8 @@ void Gossip::contact_next_dead_member() {
 void Gossip::send_rumors() {
   // A start number that is announced and then lost would mark the disk as old.
   if (!context_.metadata.is_durable(1)) return;
-  if (neighbours_.get_live_names().empty() && failure_sweep_.list_responsive_names().empty()) return;
+  if (neighbours_.get_live_names().empty() && failure_sweep_.list_responsive_names().empty())
+    return;
   pb::Envelope message;
   pb::Rumors& rumors = *message.mutable_rumors();
   context_.membership.get_table().take_rumors(*rumors.mutable_members());
