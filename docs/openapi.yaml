@@ -889,6 +889,9 @@ components:
         bundle_sha256: { $ref: "#/components/schemas/Sha256", description: Of a plug-in. }
         cpu_class: { type: string, description: Absent if any node may solve the run. }
         isolation: { enum: [namespace, none], description: With which the nodes run that bundle. }
+        awaits_cpu_class:
+          const: true
+          description: Present until the run gets its `cpu_class`, which changes `problem_sha256`.
         awaits_model: { const: true, description: Present while it waits for `parareal model attach`. }
         record_holders: { $ref: "#/components/schemas/Strings" }
         retired_holder_count:

@@ -11,7 +11,18 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/parareal DESTINATION lib/python3/
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples slurm DESTINATION share/parareal
         USE_SOURCE_PERMISSIONS PATTERN "build*" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/parareal)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/parareal RENAME copyright)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ../LICENSE third-party-notice)
+file(READ ${PROJECT_SOURCE_DIR}/LICENSE license_text)
+file(READ third-party-notice notice_text)
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/copyright "${license_text}${notice_text}")
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/copyright DESTINATION share/doc/parareal)
+string(REGEX MATCHALL "\n  [a-z][^ ]+" notice_packages "${notice_text}")
+foreach(package IN LISTS notice_packages)
+  string(STRIP "${package}" package)
+  # Other distributions have no such file.
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION share/doc/parareal/third-party
+          RENAME ${package} OPTIONAL)
+endforeach()
 install(FILES debian/lintian-overrides DESTINATION share/lintian/overrides RENAME parareal)
 # Debian policy requires a compressed changelog.
 set(changelog_path ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz)

@@ -9,6 +9,7 @@
 #include "api/node_client.h"
 #include "api/series_parts.h"
 #include "job/job_conditions.h"
+#include "protocol/placement/cpu_classes.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::api {
@@ -21,6 +22,8 @@ Result<void> check_slots_per_solve(const pb::Problem& problem, const pb::Cluster
   int max_slot_count = 0;
   for (const pb::MemberStatus& member : cluster.members()) {
     if (member.mode() == pb::NODE_MODE_REMOVED) continue;
+    // Such a node declares that compute nodes will join, whose sizes are unknown.
+    if (member.solve_slot_count() == 0) return {};
     max_slot_count = std::max(max_slot_count, member.solve_slot_count());
   }
   if (problem.slots_per_solve() <= max_slot_count) return {};
@@ -33,7 +36,7 @@ Result<void> check_slots_per_solve(const pb::Problem& problem, const pb::Cluster
 Result<CompletedProblem> fit_problem_to_cluster(CompletedProblem completed,
                                                 const pb::ClusterStatus& cluster) {
   RETURN_IF_ERROR(check_slots_per_solve(completed.problem, cluster));
-  RETURN_IF_ERROR(choose_cpu_class(cluster, completed.problem));
+  assign_cpu_class(cluster, completed.problem);
   return completed;
 }
 
@@ -152,6 +155,8 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
   } else {
     if (batch->observe_problem) batch->observe_problem(*problem);
     pb::Job& job = batch->jobs[batch->completed_count++];
+    // A queued job inherits its class when it starts, since its predecessor may have none yet.
+    if (job.awaits_predecessor()) problem->problem.set_cpu_class(job.problem().cpu_class());
     *job.mutable_problem() = std::move(problem->problem);
     *job.mutable_state_description() = std::move(problem->state_description);
     if (auto& description = problem->model_description)

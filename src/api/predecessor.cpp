@@ -140,6 +140,8 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   if (!predecessor) return;
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
   inherit_bundle(predecessor->job().problem().model(), *job.mutable_problem()->mutable_model());
+  if (job.problem().cpu_class().empty())
+    job.mutable_problem()->set_cpu_class(predecessor->job().problem().cpu_class());
   const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));

@@ -109,6 +109,10 @@ json format_run(const pb::RunStatus& run) {
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (!run.cpu_class().empty()) document["cpu_class"] = run.cpu_class();
+  if (run.cpu_class().empty() && run.model_bundle().is_cpu_dependent() &&
+      !run.model_bundle().is_attached() && is_active(run)) {
+    document["awaits_cpu_class"] = true;
+  }
   if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
   if (run.awaits_model()) document["awaits_model"] = true;
   if (run.recomputing_slice_count() > 0)

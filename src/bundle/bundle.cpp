@@ -12,6 +12,8 @@ constexpr const char* kNameKey = "model.name";
 constexpr const char* kPythonKey = "model.python";
 constexpr const char* kCpuIndependenceKey = "model.cpu_independent";
 constexpr std::string_view kVariablePrefix = "variable.";
+constexpr std::string_view kDirectoryPrefix = "directory.";
+constexpr std::string_view kExclusionPrefix = "exclusion.";
 constexpr size_t kMaxModelNameLength = 64;
 constexpr size_t kMaxSettingsSizeBytes = 65536;
 
@@ -39,6 +41,10 @@ Result<BundleSettings> decode_settings(const ManifestAttributes& attributes) {
       settings.python_path = value;
     } else if (key == kCpuIndependenceKey && value == "true") {
       settings.is_cpu_independent = true;
+    } else if (key.starts_with(kDirectoryPrefix) && value.starts_with('/')) {
+      settings.declared_directories.paths.insert(value);
+    } else if (key.starts_with(kExclusionPrefix)) {
+      settings.declared_directories.excluded_patterns.push_back(value);
     } else if (is_variable_name(variable_name)) {
       settings.variables[variable_name] = value;
     } else {
@@ -154,6 +160,12 @@ ManifestAttributes encode_bundle_settings(const BundleSettings& settings) {
   if (settings.is_cpu_independent) attributes[kCpuIndependenceKey] = "true";
   for (const auto& [name, value] : settings.variables)
     attributes[std::string(kVariablePrefix) + name] = value;
+  const auto add_list = [&](std::string_view prefix, const auto& values) {
+    for (int index = 0; const std::string& value : values)
+      attributes[fmt::format("{}{:05}", prefix, index++)] = value;
+  };
+  add_list(kDirectoryPrefix, settings.declared_directories.paths);
+  add_list(kExclusionPrefix, settings.declared_directories.excluded_patterns);
   return attributes;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bundle/declared_directories.h"
 #include "manifest/manifest.h"
 
 namespace parareal {
@@ -24,6 +25,7 @@ struct BundleSettings {
   std::string python_path{};
   std::map<std::string, std::string> variables{};  // Environment variables, including PATH.
   bool is_cpu_independent = false;
+  DeclaredDirectories declared_directories{};
 
   // Returns NAME.so or NAME.model.py, a file at the top of the model layer.
   std::string get_model_file_name() const;

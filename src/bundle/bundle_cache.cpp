@@ -39,7 +39,8 @@ struct UnpackedBundle::State {
                               read_signature(model_layer)};
   TreeVerifier environment_verifier{bundle.environment_layer, environment_directory,
                                     TreeScope::kUnpackedLayer, read_signature(environment_layer)};
-  TreeVerifier installation_verifier{bundle.environment_layer, "/", TreeScope::kInstalledFiles};
+  TreeVerifier installation_verifier{bundle.environment_layer, "/", TreeScope::kInstalledFiles,
+                                     /*known_signature=*/{}, bundle.settings.declared_directories};
 };
 
 UnpackedBundle::UnpackedBundle(Bundle bundle, CachedLayer model_layer,

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <optional>
 
 #include "common/file.h"
 #include "common/utf8.h"
@@ -14,9 +15,12 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = ManifestEntry::Kind;
 
-bool is_in_scope(const ManifestEntry& entry, TreeScope scope) {
-  return scope == TreeScope::kUnpackedLayer ||
-         (entry.kind != Kind::kDirectory && entry.path.find("/__pycache__/") == std::string::npos);
+bool is_in_scope(const ManifestEntry& entry, TreeScope scope,
+                 const DeclaredDirectories& declared_directories) {
+  if (scope == TreeScope::kUnpackedLayer) return true;
+  if (entry.path.find("/__pycache__/") != std::string::npos) return false;
+  return entry.kind != Kind::kDirectory ||
+         (!entry.path.ends_with("/__pycache__") && declared_directories.contains("/" + entry.path));
 }
 
 Result<bool> has_equal_content(const ManifestEntry& entry, const fs::path& path) {
@@ -53,25 +57,47 @@ Result<bool> matches_entry(const ManifestEntry& entry, const fs::path& path, Tre
   return has_equal_content(entry, path);
 }
 
-Result<void> refuse_unlisted_paths(const Manifest& manifest, const fs::path& root) {
+Result<void> refuse_unlisted_children(const Manifest& manifest, const fs::path& root,
+                                      const fs::path& directory, TreeScope scope,
+                                      const DeclaredDirectories& declared_directories) {
+  const auto is_omitted = [&](const fs::directory_entry& child) {
+    std::error_code ignored_error;
+    return is_excluded_path(child, declared_directories.excluded_patterns) ||
+           (child.is_symlink(ignored_error) && !child.is_regular_file(ignored_error) &&
+            !child.is_directory(ignored_error));
+  };
   std::error_code error;
-  for (fs::recursive_directory_iterator child(root, error), end; child != end;
-       child.increment(error)) {
-    if (find_entry(manifest, child->path().lexically_relative(root).native()) == nullptr) {
+  for (fs::directory_iterator child(directory, error), end; child != end; child.increment(error)) {
+    if (find_entry(manifest, child->path().lexically_relative(root).native()) == nullptr &&
+        (scope == TreeScope::kUnpackedLayer || !is_omitted(*child))) {
       return make_error(ErrorCode::kDataLoss, "{} is not in the model's bundle",
                         escape_invalid_utf8(child->path().native()));
     }
   }
   if (!error) return {};
   errno = error.value();
-  return make_errno_error("list", root);
+  return make_errno_error("list", directory);
+}
+
+// A missing file gives zeros.
+void append_status(int directory_descriptor, const char* name, std::vector<int64_t>& fields) {
+  struct stat status{};
+  struct stat target_status{};
+  if (fstatat(directory_descriptor, name, &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+      S_ISLNK(status.st_mode))
+    fstatat(directory_descriptor, name, &target_status, 0);
+  fields.insert(fields.end(),
+                {static_cast<int64_t>(target_status.st_ino), static_cast<int64_t>(status.st_ino),
+                 status.st_size, status.st_mtim.tv_sec, status.st_ctim.tv_sec,
+                 status.st_ctim.tv_nsec, status.st_mode});
 }
 
 }  // namespace
 
-Result<void> verify_tree(const Manifest& manifest, const fs::path& root, TreeScope scope) {
+Result<void> verify_tree(const Manifest& manifest, const fs::path& root, TreeScope scope,
+                         const DeclaredDirectories& declared_directories) {
   for (const ManifestEntry& entry : manifest.entries) {
-    if (!is_in_scope(entry, scope)) continue;
+    if (!is_in_scope(entry, scope, declared_directories)) continue;
     const fs::path path = root / entry.path;
     const Result<bool> is_equal = matches_entry(entry, path, scope);
     RETURN_IF_ERROR(is_equal);
@@ -79,40 +105,40 @@ Result<void> verify_tree(const Manifest& manifest, const fs::path& root, TreeSco
       return make_error(ErrorCode::kDataLoss, "{} is missing or differs from the model's bundle",
                         escape_invalid_utf8(path.native()));
     }
+    if (entry.kind == Kind::kDirectory)
+      RETURN_IF_ERROR(refuse_unlisted_children(manifest, root, path, scope, declared_directories));
   }
   if (scope == TreeScope::kInstalledFiles) return {};
-  return refuse_unlisted_paths(manifest, root);
+  return refuse_unlisted_children(manifest, root, root, scope, declared_directories);
 }
 
-Digest compute_tree_signature(const Manifest& manifest, const fs::path& root, TreeScope scope) {
-  DigestBuilder builder;
-  const auto append_status = [&](const fs::path& path) {
-    struct stat status{};
-    struct stat target_status{};
-    // A missing path leaves zeros.
-    if (lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode))
-      stat(path.c_str(), &target_status);
-    const std::array<int64_t, 7> fields = {static_cast<int64_t>(target_status.st_ino),
-                                           static_cast<int64_t>(status.st_ino),
-                                           status.st_size,
-                                           status.st_mtim.tv_sec,
-                                           status.st_ctim.tv_sec,
-                                           status.st_ctim.tv_nsec,
-                                           status.st_mode};
-    builder.append(std::as_bytes(std::span(fields)));
-  };
-  if (scope == TreeScope::kUnpackedLayer) append_status(root);
+Digest compute_tree_signature(const Manifest& manifest, const fs::path& root, TreeScope scope,
+                              const DeclaredDirectories& declared_directories) {
+  std::vector<int64_t> fields;
+  if (scope == TreeScope::kUnpackedLayer) append_status(AT_FDCWD, root.c_str(), fields);
+  // This runs for each task. Resolving a whole path costs more than reading the file's status.
+  std::optional<std::string_view> parent_path;
+  Result<FileDescriptor> parent = FileDescriptor();
   for (const ManifestEntry& entry : manifest.entries) {
-    if (is_in_scope(entry, scope)) append_status(root / entry.path);
+    if (!is_in_scope(entry, scope, declared_directories)) continue;
+    const size_t name_offset = entry.path.rfind('/') + 1;
+    if (const std::string_view path(entry.path.data(), name_offset); path != parent_path) {
+      parent_path = path;
+      parent = open_file(root / path, O_PATH | O_DIRECTORY);
+    }
+    append_status(parent ? parent->get() : -1, entry.path.c_str() + name_offset, fields);
   }
+  DigestBuilder builder;
+  builder.append(std::as_bytes(std::span(fields)));
   return builder.finish();
 }
 
 Result<void> TreeVerifier::verify() {
   const std::lock_guard lock(mutex_);
-  const Digest signature = compute_tree_signature(manifest_, root_, scope_);
+  const Digest signature = compute_tree_signature(manifest_, root_, scope_, declared_directories_);
   if (signature == verified_signature_) return {};
-  if (signature != known_signature_) RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_));
+  if (signature != known_signature_)
+    RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_, declared_directories_));
   if (!verified_signature_.empty()) {
     return make_error(ErrorCode::kDataLoss,
                       "a file of the model's bundle under {} was rewritten while it was in use",

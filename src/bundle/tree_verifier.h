@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "bundle/declared_directories.h"
 #include "manifest/manifest.h"
 
 namespace parareal {
@@ -11,16 +12,18 @@ namespace parareal {
 enum class TreeScope {
   kUnpackedLayer,  // The directory has exactly the manifest's entries.
   // The directory is a machine's root, which has the files of an environment layer, except its
-  // generated Python bytecode. A link may reach its target through other links.
+  // generated Python bytecode. A link may reach its target through other links. Its
+  // declared directories have no other files, except excluded ones.
   kInstalledFiles,
 };
 
 // Reads every byte. Fails with kDataLoss if an entry differs, and names it.
 Result<void> verify_tree(const Manifest& manifest, const std::filesystem::path& root,
-                         TreeScope scope);
+                         TreeScope scope, const DeclaredDirectories& declared_directories = {});
 // Returns a digest of the entries' inode numbers, sizes and times, which every write changes.
 Digest compute_tree_signature(const Manifest& manifest, const std::filesystem::path& root,
-                              TreeScope scope);
+                              TreeScope scope,
+                              const DeclaredDirectories& declared_directories = {});
 
 // Verifies a tree that other processes can modify. Thread-safe.
 class TreeVerifier {
@@ -28,11 +31,12 @@ class TreeVerifier {
   // `manifest` outlives the verifier. `known_signature` is one with which the tree has passed
   // verify_tree, possibly in another process.
   TreeVerifier(const Manifest& manifest, std::filesystem::path root, TreeScope scope,
-               Digest known_signature = {})
+               Digest known_signature = {}, DeclaredDirectories declared_directories = {})
       : manifest_(manifest),
         root_(std::move(root)),
         scope_(scope),
-        known_signature_(std::move(known_signature)) {}
+        known_signature_(std::move(known_signature)),
+        declared_directories_(std::move(declared_directories)) {}
 
   // Succeeds if the tree has matched the manifest ever since the first successful call, which alone
   // reads the files, unless they have `known_signature`. A file that was modified and then restored
@@ -44,6 +48,7 @@ class TreeVerifier {
   const std::filesystem::path root_;
   const TreeScope scope_;
   const Digest known_signature_;
+  const DeclaredDirectories declared_directories_;
   std::mutex mutex_;
   Digest verified_signature_;
 };

@@ -1,7 +1,7 @@
 """A run of a bundled model is solved on one CPU class, unless its bundle declares otherwise."""
 
 import pytest
-from support.harness import Client, wait_until, write_job
+from support.harness import Client, format_toml, wait_until, write_job
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 
 NODE_CLASSES = ["old", "new", "new", "new", "other"]
@@ -106,3 +106,30 @@ def test_only_node_of_a_class_repeats_the_sample_itself(cluster, model_directory
     run_id = cluster.submit(write_job(tmp_path / "job.toml", **SLAB_JOB, cpu_class="old"))
     status = cluster.wait_for_state(run_id, "complete", "failed")
     assert "gave other bits in a new process" in status["error"]["message"]
+
+
+@pytest.mark.parametrize("source", ["queued", "complete", "restart_file"])
+def test_continuation_inherits_the_class(cluster, make_job, tmp_path, source):
+    cost = {"step_cost_us": 100000 if source == "queued" else 0, "mode": "sleep"}
+    first_id = cluster.submit(make_job(cpu_class="old", cost=cost))
+    continue_from = {"run": first_id}
+    if source != "queued":
+        cluster.run("wait", first_id)
+    if source == "restart_file":
+        cluster.run("fetch", first_id, "--restart", tmp_path / "restart.nc")
+        continue_from = {"path": "restart.nc"}
+    job_path = tmp_path / "next.toml"
+    job_path.write_text(format_toml({"steps": 4, "slices": 2, "continue_from": continue_from}))
+    assert cluster.get_status(cluster.complete_run(job_path))["cpu_class"] == "old"
+
+
+def test_client_solves_a_run_only_on_its_class(cluster, make_job, model_environment, tmp_path):
+    run_id = cluster.complete_run(make_job(slices=2))
+    declared_client = Client(cluster.config_path, model_environment | {"PARAREAL_CPU_CLASS": "new"})
+    for command, *options in (
+        ["verify", "--serial"],
+        ["verify", "--recompute"],
+        ["fetch", "--step", 13, "--raw", tmp_path / "raw"],
+    ):
+        assert "cpu_class=new" in cluster.run(command, run_id, *options, exit_code=2).stderr
+        declared_client.run(command, run_id, *options)

@@ -1,10 +1,9 @@
 #include "bundle/packing/bundle_config.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "bundle/declared_directories.h"
 #include "common/file.h"
 #include "job/json_reader.h"
 #include "job/toml_document.h"
@@ -30,13 +29,7 @@ std::vector<std::string> read_strings(JsonReader& reader, const std::string& key
 }  // namespace
 
 bool BundleConfig::is_excluded(const std::filesystem::path& path) const {
-  // Python rewrites these directories whenever it imports a module.
-  if (path.filename() == "__pycache__") return true;
-  return std::ranges::any_of(excluded_patterns, [&](const std::string& pattern) {
-    const bool is_name_pattern = path.is_relative() && pattern.find('/') == std::string::npos;
-    const std::filesystem::path subject = is_name_pattern ? path.filename() : path;
-    return fnmatch(pattern.c_str(), subject.c_str(), FNM_PATHNAME) == 0;
-  });
+  return is_excluded_path(path, excluded_patterns);
 }
 
 std::vector<std::string> BundleConfig::get_search_path(const std::string& variable_name) const {

@@ -65,7 +65,7 @@ class EnvironmentBuilder {
     if (!python_directories_.empty())
       variables_["PYTHONPATH"] = fmt::to_string(fmt::join(python_directories_, ":"));
     return BundleSettings{source_.name, source_.is_python() ? python_->interpreter : "", variables_,
-                          config_.is_cpu_independent};
+                          config_.is_cpu_independent, environment_.get_declared_directories()};
   }
 
  private:
@@ -101,7 +101,7 @@ class EnvironmentBuilder {
     for (const char* path : {"/bin/sh", "/usr/bin/env"})
       RETURN_IF_ERROR(environment_.add_path(path));
     for (const std::string& path : config_.paths) {
-      if (path.starts_with('/')) RETURN_IF_ERROR(environment_.add_path(path));
+      if (path.starts_with('/')) RETURN_IF_ERROR(environment_.add_declared_path(path));
     }
     for (const std::string& name : config_.programs) {
       const fs::path path = find_program(name);

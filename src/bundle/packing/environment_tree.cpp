@@ -43,6 +43,25 @@ Result<void> EnvironmentTree::add_path(const fs::path& path) {
   return {};
 }
 
+Result<void> EnvironmentTree::add_declared_path(const fs::path& path) {
+  listed_directories_.clear();
+  RETURN_IF_ERROR(add_path(path));
+  // A directory sorts before its descendants. Links can lead to directories outside `path`.
+  for (const std::string& directory : listed_directories_) {
+    if (!declared_directories_.contains(directory)) declared_directories_.paths.insert(directory);
+  }
+  return {};
+}
+
+DeclaredDirectories EnvironmentTree::get_declared_directories() const {
+  if (declared_directories_.paths.empty()) return {};
+  DeclaredDirectories directories{declared_directories_.paths, config_.excluded_patterns};
+  for (const std::string& path : excluded_paths_) {
+    if (directories.contains(path)) directories.excluded_patterns.push_back(path);
+  }
+  return directories;
+}
+
 Result<void> EnvironmentTree::add_relocated_file(const fs::path& path,
                                                  const fs::path& source_path) {
   const Result<struct stat> status = get_file_status(source_path);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "bundle/declared_directories.h"
 #include "bundle/packing/bundle_config.h"
 #include "bundle/packing/layer_tree.h"
 
@@ -15,6 +16,9 @@ class EnvironmentTree {
 
   // Adds a file or a whole directory, and each link on the way to it or in it, with its target.
   Result<void> add_path(const std::filesystem::path& path);
+  // Also records the directories that it adds whole.
+  Result<void> add_declared_path(const std::filesystem::path& path);
+  DeclaredDirectories get_declared_directories() const;
   // Adds the file `source_path` under another absolute path.
   Result<void> add_relocated_file(const std::filesystem::path& path,
                                   const std::filesystem::path& source_path);
@@ -30,6 +34,7 @@ class EnvironmentTree {
   const BundleConfig& config_;
   std::set<std::string> excluded_paths_;
   std::set<std::string> listed_directories_;
+  DeclaredDirectories declared_directories_;
   std::map<std::string, std::filesystem::path> canonical_paths_;
 };
 

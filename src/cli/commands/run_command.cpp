@@ -170,8 +170,9 @@ struct RunCommand {
       run_ids.push_back(status.at("run_id"));
       job_indexes.push_back(job_index);
       ReadOptions& options = read_options.emplace_back();
-      // The problem of a queued run is provisional.
-      if (status.at("state") != "queued") options.problem_sha256 = status.at("problem_sha256");
+      // The problem of a run that has not started is provisional.
+      if (status.at("state") != "queued" && !status.value("awaits_cpu_class", false))
+        options.problem_sha256 = status.at("problem_sha256");
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     };

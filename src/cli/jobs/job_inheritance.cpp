@@ -108,6 +108,8 @@ Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& sour
   if (!continuation.predecessor_run_id.empty())
     document["predecessor_run_id"] = continuation.predecessor_run_id;
   inherit_slot_count(earlier, document);
+  if (!source.starts_new_chain && !earlier.cpu_class().empty())
+    document.emplace("cpu_class", earlier.cpu_class());
   inherit_tolerances(earlier, document);
   inherit_output(earlier_job.job, document);
   if (source.kind == Kind::kRestartFile)

@@ -102,13 +102,16 @@ Result<void> assign_local_cpu_class(LoadedJob& job) {
                     [&](const Digest& digest) { return job.part_source->download_bytes(digest); });
   RETURN_IF_ERROR(bundle);
   if (bundle->settings.is_cpu_independent) return {};
-  const std::string cpu_class = detect_cpu_class();
+  const char* declared_class = std::getenv("PARAREAL_CPU_CLASS");
+  const std::string cpu_class =
+      declared_class != nullptr && *declared_class != '\0' ? declared_class : detect_cpu_class();
   if (problem.cpu_class().empty()) problem.set_cpu_class(cpu_class);
   if (problem.cpu_class() == cpu_class) return {};
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the job has cpu_class={}, but this host has {}; remove the key to solve it here",
-      problem.cpu_class(), cpu_class);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the job has cpu_class={0}, but this host has {1}, on which the model may give "
+                    "other bits; use a host of that class, or set PARAREAL_CPU_CLASS={0} if this "
+                    "is one",
+                    problem.cpu_class(), cpu_class);
 }
 
 }  // namespace parareal::cli

@@ -1,5 +1,7 @@
 #include "cli/results/solver_pool.h"
 
+#include "cli/jobs/job_model.h"
+
 namespace parareal::cli {
 
 Result<void> SolverPool::advance_fine(std::span<double> state, int64_t first_step_index,
@@ -21,6 +23,7 @@ Result<std::unique_ptr<ModelInstance>> SolverPool::acquire_model() {
     return model;
   }
   LoadedJob job = job_;
+  if (!job.get_problem().cpu_class().empty()) RETURN_IF_ERROR(assign_local_cpu_class(job));
   return create_model(job);
 }
 

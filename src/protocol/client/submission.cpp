@@ -9,6 +9,7 @@
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/record_creation.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/record_group.h"
 #include "protocol/record/record_state.h"
 #include "protocol/runs/run_directory.h"
@@ -91,8 +92,11 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   pb::RunDefinition& definition = *value.mutable_definition();
   *definition.mutable_job() = job;
   // This node has computed that state, which may have other bits on the run's nodes.
-  if (job.has_model_description() && !has_cpu_class(context.membership.get_self(), job.problem()))
+  if (job.has_model_description() &&
+      (needs_cpu_class(job.problem()) ||
+       !has_cpu_class(context.membership.get_self(), job.problem()))) {
     definition.mutable_job()->mutable_model_description()->clear_initial_state();
+  }
   definition.set_submitted_at_ms(context.runtime.get_environment().get_wall_time_ms());
   for (std::string& name : choose_placement(context.membership, run_id, job.problem())) {
     definition.add_placement(std::move(name));

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/placement/cpu_classes.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/model/state_description.h"
 #include "scheme/output/interval.h"
@@ -153,8 +154,10 @@ bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job&
 }
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
-  // The default class changes with the cluster's nodes.
-  if (!submission.has_default_cpu_class() &&
+  // The default class changes with the cluster's nodes. A queued job has yet to inherit one.
+  const bool awaits_inheritance =
+      stored_job.awaits_predecessor() && needs_cpu_class(stored_job.problem());
+  if (!submission.has_default_cpu_class() && !awaits_inheritance &&
       submission.job().problem().cpu_class() != stored_job.problem().cpu_class()) {
     return false;
   }

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/proposal.h"
@@ -42,6 +43,13 @@ void announce_holder_disks(Membership& membership, const pb::RunSummary& summary
     member.add_known_disk_ids(holder.disk_id());
     membership.merge(member, /*is_rumor=*/true);
   }
+}
+
+// Empty unless the run waits only for a CPU class, and can get one now.
+std::string find_due_cpu_class(const Membership& membership, const pb::Register& value) {
+  const pb::Job& job = value.definition().job();
+  if (value.summary().state() != pb::RUN_STATE_RUNNING || job.awaits_predecessor()) return {};
+  return choose_cpu_class(membership, job.problem());
 }
 
 }  // namespace
@@ -104,7 +112,8 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
   }
   if (report.awaits_replay()) return recomputations_.add_report(message.slice_index());
   // This holder has not learned of the start yet, so the sender must call another one.
-  if (state_.get_job().awaits_predecessor()) return context_.messenger.reply(Caller(message), {});
+  if (state_.get_job().awaits_predecessor() || needs_cpu_class(state_.get_job().problem()))
+    return context_.messenger.reply(Caller(message), {});
   bool may_end_run = true;
   if (are_different_definitions(message.progress().definition_hash(),
                                 state_.get_definition_hash())) {
@@ -308,6 +317,7 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   if (is_expiry_due()) return true;
+  if (!find_due_cpu_class(context_.membership, state_.get_register()).empty()) return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
   const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
@@ -408,6 +418,11 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
       set_outcome(value, pb::RUN_STATE_COMPLETE, wall_time_ms)) {
     return true;
   }
+  if (std::string cpu_class = find_due_cpu_class(context_.membership, value); !cpu_class.empty()) {
+    value.mutable_definition()->mutable_job()->mutable_problem()->set_cpu_class(
+        std::move(cpu_class));
+    return true;
+  }
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (period_ms && sync_.has_majority_age(*period_ms)) return set_deleted(value, wall_time_ms);
@@ -491,6 +506,7 @@ void RecordReplica::request_start() {
 
 void RecordReplica::prompt_frontier() {
   if (state_.get_job().awaits_predecessor()) return request_start();
+  if (needs_cpu_class(state_.get_job().problem())) return;
   const int saved_count = state_.get_saved_count();
   // A holder that has just been added lacks the saved slices, and would have them replayed.
   const bool is_new_holder =

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "protocol/placement/cpu_classes.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/runs/run_directory.h"
@@ -28,8 +29,9 @@ bool is_superseded(const Candidate& first, const Candidate& second) {
   const auto get_order = [](const Candidate& candidate) {
     const pb::Register& value = *candidate.value;
     return std::tuple(candidate.generation, value.summary().is_deleted(), has_outcome(value),
-                      !value.definition().job().awaits_predecessor(), value.summary().version(),
-                      candidate.ballot == nullptr);
+                      !value.definition().job().awaits_predecessor(),
+                      !needs_cpu_class(value.definition().job().problem()),
+                      value.summary().version(), candidate.ballot == nullptr);
   };
   if (get_order(first) != get_order(second)) return get_order(first) < get_order(second);
   return first.ballot && second.ballot && is_lower_ballot(*first.ballot, *second.ballot);

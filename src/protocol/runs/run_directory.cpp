@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
+#include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
@@ -30,7 +31,8 @@ bool is_valid_definition(const pb::RunDefinition& definition) {
 }
 
 uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
-  if (definition.job().awaits_predecessor()) return 0;
+  if (definition.job().awaits_predecessor() || needs_cpu_class(definition.job().problem()))
+    return 0;
   pb::Job job = definition.job();
   if (job.problem().model().bundle().is_attached())
     job.mutable_problem()->mutable_model()->clear_bundle();
