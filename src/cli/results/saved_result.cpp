@@ -121,6 +121,7 @@ Result<ModelDescription> SavedResult::load_model_description() {
 }
 
 Result<void> SavedResult::load_model() {
+  if (!job_.get_problem().cpu_class().empty()) RETURN_IF_ERROR(assign_local_cpu_class(job_));
   RETURN_IF_ERROR(download_inputs());
   Result<std::unique_ptr<ModelInstance>> model = create_model(job_);
   RETURN_IF_ERROR(model);
