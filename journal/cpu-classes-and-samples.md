@@ -38,3 +38,16 @@ process, the 220 lines that forked and relayed the tile check's members are gone
 
 A perturbation by the tolerance made a model with values of 1e-6 overflow, and the check reported that as the model's own failure. A run perturbs only a model with
 bounds, so the finding now names the perturbation, and fails only such a model.
+
+## A class for a night without machines
+
+A night is submitted to storage nodes with 0 slots, hours before its machines exist.
+
+| Option | Outcome |
+|---|---|
+| The storage nodes' class, which the first rule gave | The night waits forever if the machines differ, as they usually do. |
+| Refuse a job without `cpu_class` | The analyst must know what the batch system will allocate. |
+| **The record chooses the class once a capable slot exists** | Chosen. As for a queued continuation, the definition's hash is 0 until then, so no node adopts it and nothing is solved. |
+
+The first machine decides for all waiting runs, so a fleet of several classes is used in part unless jobs state theirs. A queued continuation inherits its class only
+when it starts, since its predecessor may have none at the submission. Validation still runs the model on a storage node; deferring it would defer every input error to the night.

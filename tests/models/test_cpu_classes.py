@@ -12,7 +12,8 @@ SOLVE_MESSAGE = "the slab is solved here"
 def cluster(start_cluster, model_directory, model_environment):
     # Any node may time the first slice for a forecast, which discards the result.
     compile_slab_plugin(
-        model_directory, f'++*state; if (first_step_index > 0) fputs("{SOLVE_MESSAGE}\\n", stderr);'
+        model_directory,
+        f'*state += step_count; if (first_step_index > 0) fputs("{SOLVE_MESSAGE}\\n", stderr);',
     )
     cluster = start_cluster(len(NODE_CLASSES), environment=model_environment)
     cluster.stop_nodes()

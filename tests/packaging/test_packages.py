@@ -68,6 +68,13 @@ def test_daemon_needs_only_glibc(package_directory, tmp_path):
     assert {"libc.so.6"} <= libraries <= {"libc.so.6", "libm.so.6", "ld-linux-x86-64.so.2"}
 
 
+def test_copyright_file_covers_the_static_libraries(package_directory, tmp_path):
+    directory = unpack_debian_package(package_directory, tmp_path) / "share/doc/parareal"
+    for package in ("libelf-dev", "libprotobuf-dev", "libssl-dev", "libzstd-dev"):
+        assert package in (directory / "copyright").read_text()
+        assert "License" in (directory / "third-party" / package).read_text()
+
+
 def test_lintian_finds_no_error(package_directory):
     (package,) = package_directory.glob("*.deb")
     run_command("lintian", "--fail-on", "error", package)

@@ -6,6 +6,7 @@
 
 #include "netcdf/file/value_mask.h"
 #include "netcdf/ocean/field_regridder.h"
+#include "netcdf/ocean/land_constant.h"
 #include "netcdf/ocean/zero_check.h"
 
 namespace parareal::netcdf {
@@ -76,6 +77,8 @@ class FieldConverter {
     const bool are_zeros_declared = options.missing_values || options.land_value;
     InputResult<RegriddedField> unmasked =
         read_values(are_zeros_declared ? nullptr : &zeros, [](double) {});
+    if (unmasked && !are_zeros_declared)
+      RETURN_IF_ERROR(check_land_constant(*unmasked, water, zeros));
     if (!unmasked || !(options.land_value || zeros.has_zeros())) return unmasked;
     RETURN_IF_ERROR(zeros.check_levels());
     if (options.land_value && !has_known_land(water)) {
@@ -96,6 +99,22 @@ class FieldConverter {
   bool is_in_kelvins() const { return conversion_.offset < -273; }
   bool is_plausible(double value) const {
     return field_.type.plausible_range.contains(conversion_.convert(value));
+  }
+
+  InputResult<void> check_land_constant(const RegriddedField& records, const WaterMask& water,
+                                        const ZeroCheck& zeros) const {
+    const auto constant = find_land_constant(field_.type, grid_, water, records.values);
+    if (!constant) return {};
+    const double value =
+        (*constant - conversion_.offset) * conversion_.divisor / conversion_.multiplier;
+    if (mask_.is_stored_as(value, zeros.get_zero())) return {};
+    const std::string text = fmt::format("{:.9g}", value);
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument,
+                   "most values on the job's land are {}, which may be an undeclared fill value",
+                   text),
+        {make_missing_value_choice(field_.options, std::strtod(text.c_str(), nullptr)),
+         make_missing_value_choice(field_.options, std::nullopt)});
   }
 
   // Calls `adjust` with a reference to each of the file's values, in the model's units. `zeros` may
