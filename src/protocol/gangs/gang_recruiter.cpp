@@ -84,7 +84,11 @@ bool GangRecruiter::is_usable(const std::string& node_name, int size) const {
   const NodeConfig& config = context_.runtime.get_config();
   if (node_name == config.name && config.solve_slot_count == 1 && size >= kDedicatedLeaderSize)
     return false;
-  return can_solve(context_.membership, node_name, run_.get_problem());
+  const uint64_t version = context_.membership.get_view_version();
+  if (std::exchange(view_version_, version) != version) can_solve_by_name_.clear();
+  const auto [entry, is_new] = can_solve_by_name_.try_emplace(node_name);
+  if (is_new) entry->second = can_solve(context_.membership, node_name, run_.get_problem());
+  return entry->second;
 }
 
 // The members to keep, ready ones first.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -98,6 +99,9 @@ class GangRecruiter {
   const GangKey& key_;
   DeferredCall& change_call_;
   std::vector<Member> members_;  // In order of recruitment.
+  // Caches can_solve for `view_version_`.
+  mutable std::unordered_map<std::string, bool> can_solve_by_name_;
+  mutable uint64_t view_version_ = 0;
   std::map<std::string, Avoidance> avoidances_;
   int refusal_count_ = 0;  // Halved by each member that gets its slot.
   bool has_start_failure_ = false;

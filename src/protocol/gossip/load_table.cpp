@@ -79,16 +79,22 @@ void LoadTable::record_unreachable_names(const std::set<std::string>& names) {
 
 void LoadTable::remove_forgotten_nodes() {
   const Membership& membership = context_.membership;
-  if (std::exchange(view_version_, membership.get_view_version()) == membership.get_view_version())
-    return;
-  const auto is_forgotten = [&](const Entry& entry) {
-    return !membership.find(entry.sample.node_name());
-  };
-  if (std::erase_if(entries_, is_forgotten) == 0) return;
-  rumors_.clear();
-  entry_indexes_.clear();
-  for (size_t index = 0; index < entries_.size(); ++index) {
-    entry_indexes_[entries_[index].sample.node_name()] = index;
+  const uint64_t count = membership.get_forgotten_node_count();
+  if (std::exchange(forgotten_node_count_, count) == count) return;
+  std::vector<size_t> erased_indexes;
+  std::erase_if(entry_indexes_, [&](const auto& entry) {
+    if (membership.find(entry.first)) return false;
+    erased_indexes.push_back(entry.second);
+    return true;
+  });
+  if (!erased_indexes.empty()) rumors_.clear();
+  std::ranges::sort(erased_indexes, std::greater());
+  for (const size_t index : erased_indexes) {
+    if (index + 1 < entries_.size()) {
+      entries_[index] = std::move(entries_.back());
+      entry_indexes_[entries_[index].sample.node_name()] = index;
+    }
+    entries_.pop_back();
   }
 }
 
@@ -118,7 +124,7 @@ void LoadTable::merge_samples(const pb::Heartbeat& heartbeat) {
     if (index == entry_indexes_.end()) {
       if (!context_.membership.find(sample.node_name())) continue;
       index = entry_indexes_.emplace(sample.node_name(), entries_.size()).first;
-      entries_.emplace_back();
+      entries_.emplace_back().sample.set_node_name(sample.node_name());
     }
     Entry& entry = entries_[index->second];
     if (index->second == 0 || std::pair(sample.incarnation(), sample.sequence()) <=

@@ -43,7 +43,7 @@ class LoadTable {
   std::vector<Entry> entries_;  // The first is this node's own.
   std::unordered_map<std::string, size_t> entry_indexes_;
   std::deque<Rumor> rumors_;  // Oldest first.
-  uint64_t view_version_ = 0;
+  uint64_t forgotten_node_count_ = 0;
 };
 
 }  // namespace parareal

@@ -180,6 +180,17 @@ std::vector<const pb::Member*> Membership::get_nodes() const {
   return nodes;
 }
 
+const std::vector<Membership::ComputeNode>& Membership::get_compute_nodes() const {
+  auto& [version, nodes] = compute_nodes_;
+  if (std::exchange(version, view_version_) == view_version_) return nodes;
+  nodes.clear();
+  for (const auto& [name, member] : compute_table_.get_entries()) {
+    if (member.mode() != pb::NODE_MODE_REMOVED)
+      nodes.push_back({name, member.process().solve_slot_count(), &member});
+  }
+  return nodes;
+}
+
 bool Membership::is_storage_node(const std::string& name) const {
   return table_.find(name) != nullptr;
 }
@@ -386,6 +397,7 @@ void Membership::forget_compute_node(const std::string& name) {
   unindex_address(*member);
   suspicions_.erase(name);
   compute_table_.erase(name);
+  ++forgotten_node_count_;
   advance_view_version(/*is_roster_affected=*/false);
 }
 

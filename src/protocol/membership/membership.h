@@ -57,6 +57,15 @@ class Membership {
   std::vector<const pb::Member*> get_roster() const;
   // The roster and the compute nodes that are not forgotten, in order of name.
   std::vector<const pb::Member*> get_nodes() const;
+  // Copies what slice placement reads of every node into contiguous memory.
+  struct ComputeNode {
+    std::string name;
+    int slot_count;
+    const pb::Member* member;
+  };
+  // Valid until get_view_version() changes.
+  const std::vector<ComputeNode>& get_compute_nodes() const;
+  uint64_t get_forgotten_node_count() const { return forgotten_node_count_; }
   // False for an unknown name.
   bool is_storage_node(const std::string& name) const;
   // Of both roles, removed ones included.
@@ -156,6 +165,9 @@ class Membership {
   std::unordered_map<std::string, std::string> names_by_address_;
   uint64_t view_version_ = 1;
   uint64_t roster_view_version_ = 1;
+  uint64_t forgotten_node_count_ = 0;
+  // Caches get_compute_nodes, with the view version.
+  mutable std::pair<uint64_t, std::vector<ComputeNode>> compute_nodes_;
   std::optional<Instant> isolated_since_;
   Instant last_active_time_ = runtime_.get_time();
   Instant long_pause_end_time_ = kDistantPast;

@@ -14,20 +14,16 @@ double convert_to_fraction(uint64_t hash) { return static_cast<double>(hash >> 1
 }  // namespace
 
 double calculate_compute_share(const Membership& membership, const pb::Problem& problem) {
-  const Members members = membership.get_nodes();
-  const auto count_slots = [&](bool of_compute_nodes, int64_t max_count) {
-    int64_t slot_count = 0;
-    for (const pb::Member* member : members) {
-      if (slot_count >= max_count) break;
-      if (is_compute_node(*member) == of_compute_nodes &&
-          can_solve(membership, member->name(), problem)) {
-        slot_count += member->process().solve_slot_count();
-      }
-    }
-    return slot_count;
-  };
-  const int64_t storage_slot_count = count_slots(/*of_compute_nodes=*/false, INT64_MAX);
-  const int64_t compute_slot_count = count_slots(/*of_compute_nodes=*/true, storage_slot_count + 1);
+  int64_t storage_slot_count = 0;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (can_solve(membership, member->name(), problem))
+      storage_slot_count += member->process().solve_slot_count();
+  }
+  int64_t compute_slot_count = 0;
+  for (const auto& [name, slot_count, member] : membership.get_compute_nodes()) {
+    if (can_solve(membership, name, problem)) compute_slot_count += slot_count;
+    if (compute_slot_count > storage_slot_count) break;
+  }
   if (compute_slot_count == 0) return 0;
   return std::min(2.0 * compute_slot_count / (compute_slot_count + storage_slot_count), 1.0);
 }
@@ -38,12 +34,11 @@ const pb::Member* find_compute_owner(const Membership& membership, const std::st
   const uint64_t seed = compute_hash(run_id, slice_index);
   const pb::Member* owner = nullptr;
   double min_score = HUGE_VAL;
-  for (const pb::Member* member : membership.get_nodes()) {
-    const int slot_count = member->process().solve_slot_count();
-    if (!is_compute_node(*member) || slot_count <= 0) continue;
+  for (const auto& [name, slot_count, member] : membership.get_compute_nodes()) {
+    if (slot_count <= 0) continue;
     // The score -ln(1 - fraction) / slot_count is exponential with the rate slot_count, so a node
     // has the least one in proportion to its slots. fraction / slot_count is a cheaper lower bound.
-    const double fraction = convert_to_fraction(compute_hash(member->name(), seed));
+    const double fraction = convert_to_fraction(compute_hash(name, seed));
     if (fraction >= min_score * slot_count) continue;
     const double score = -std::log1p(-fraction) / slot_count;
     if (score >= min_score || (is_excluded && is_excluded(*member)) ||
