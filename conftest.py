@@ -2,26 +2,11 @@
 
 import contextlib
 import itertools
-import shutil
 import sys
 
 import pytest
-from support.harness import Client, Cluster, write_job
+from support.harness import Client, open_cluster, write_job
 from support.isolation import ISOLATED_ENVIRONMENT, UNISOLATED_ENVIRONMENT
-
-
-@contextlib.contextmanager
-def open_cluster(directory, node_count, *options, environment=None):
-    cluster = Cluster(directory, environment)
-    cluster.start_nodes("--nodes", node_count, *options)
-    try:
-        yield cluster
-    finally:
-        with cluster.exit_stack:
-            cluster.stop_nodes()
-        (directory / "cluster.json").unlink()  # Releases the ports.
-        for data_directory in directory.glob("*/data"):  # The logs stay.
-            shutil.rmtree(data_directory)
 
 
 @pytest.fixture

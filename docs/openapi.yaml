@@ -547,6 +547,22 @@ paths:
           description: Every saved slice from `from` on; possibly none.
           content: { application/json: { schema: { $ref: "#/components/schemas/SliceList" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/delivery:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    get:
+      operationId: getDelivery
+      summary: What the store of the job's deliver_to has of the run. 409 for a job without that key.
+      parameters:
+        - name: wait_s
+          in: query
+          description: Waits up to this long for the state `delivered`.
+          schema: { type: number, minimum: 0, maximum: 60, default: 0 }
+      responses:
+        "200":
+          description: The delivery.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Delivery" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/runs/{run_id}/blobs/{sha256}:
     parameters:
       - $ref: "#/components/parameters/RunId"
@@ -704,6 +720,7 @@ components:
         models: { $ref: "#/components/schemas/Strings", description: NAME@VERSION of the built-in model; the names of the registered ones. }
         allow_job_code: { type: boolean, description: It runs bundles that clients upload. }
         cpu_class: { type: string }
+        stores: { $ref: "#/components/schemas/Strings" }
         bundle_runtimes:
           $ref: "#/components/schemas/Strings"
           description: The origin, isolation and scheme of each kind of bundle that it runs.
@@ -807,6 +824,7 @@ components:
           type: object
           additionalProperties: { type: number, minimum: 1.0e-30, maximum: 1.0e+30 }
         retention_days: { type: number, minimum: 0.000001, maximum: 36500 }
+        deliver_to: { type: string, maxLength: 512, description: "STORE or STORE/PREFIX; see docs/delivery.md." }
         create_timeout_s: { type: number, minimum: 0, maximum: 2592000, default: 600 }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
@@ -913,6 +931,7 @@ components:
         degraded_input_count:
           { type: integer, description: The inputs on live nodes of fewer than two failure domains. Absent if 0. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
+        delivery: { $ref: "#/components/schemas/Delivery" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
         recomputing_slice_count:
           type: integer
@@ -1006,6 +1025,21 @@ components:
         fine_solve_count: { type: integer }
         gang_size: { type: integer, description: The slots that solve it together. Absent without a gang. }
         blocking_run_id: { type: string, description: "Of a queued slice: the run that holds its node's slots." }
+    Delivery:
+      type: object
+      required: [deliver_to, state, slice_count, size_bytes]
+      additionalProperties: false
+      properties:
+        deliver_to: { type: string }
+        state:
+          enum: [pending, retrying, delivered]
+          description: "`delivered` is final: the run has ended, and the store has confirmed all of its saved slices."
+        slice_count: { type: integer, description: The slices that readers of the store see. }
+        size_bytes: { type: integer }
+        url: { type: string, description: "The path or s3:// URL of the Zarr data set, once that has a slice." }
+        node: { type: string, description: The node that delivers the run. }
+        error: { type: string, description: Present while retrying. }
+        delivered_at_ms: { type: integer }
     SliceList:
       type: object
       required: [state, accepted_count, slice_count, slices]

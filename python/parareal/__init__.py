@@ -18,7 +18,7 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, DataSet, Demand, RunStatus
+from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, RunStatus
 from parareal.run import Run
 
 __all__ = [
@@ -27,6 +27,7 @@ __all__ = [
     "ClusterUnavailableError",
     "ConfigurationError",
     "DataSet",
+    "Delivery",
     "Demand",
     "PararealError",
     "RefusedError",

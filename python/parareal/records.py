@@ -14,6 +14,32 @@ def _parse_time(unix_time_ms: int | None) -> datetime | None:
 
 
 @dataclass(frozen=True, slots=True)
+class Delivery:
+    """What the store of a job's `deliver_to` has of its run."""
+
+    deliver_to: str
+    state: Literal["pending", "retrying", "delivered"]
+    slice_count: int
+    size_bytes: int
+    url: str | None
+    """The path or s3:// URL of the Zarr data set, once that has a slice."""
+    error: str | None
+    delivered_at: datetime | None
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            deliver_to=document["deliver_to"],
+            state=document["state"],
+            slice_count=document["slice_count"],
+            size_bytes=document["size_bytes"],
+            url=document.get("url"),
+            error=document.get("error"),
+            delivered_at=_parse_time(document.get("delivered_at_ms")),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class RunStatus:
     """A run at one moment. In the state "unavailable", only `run_id` is meaningful."""
 
@@ -32,6 +58,7 @@ class RunStatus:
     finished_at: datetime | None
     error_code: str | None
     error_message: str | None
+    delivery: Delivery | None = None
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -50,6 +77,7 @@ class RunStatus:
             finished_at=_parse_time(document.get("finished_at_ms")),
             error_code=error.get("code"),
             error_message=error.get("message"),
+            delivery=Delivery.parse_json(document["delivery"]) if "delivery" in document else None,
         )
 
 

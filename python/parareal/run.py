@@ -17,7 +17,7 @@ from parareal._certificates import CertificateChecker, check_problem
 from parareal._executable import Executable
 from parareal._transport import Transport
 from parareal.errors import RefusedError, RunFailedError
-from parareal.records import FINAL_STATES, AcceptedSlice, RunStatus
+from parareal.records import FINAL_STATES, AcceptedSlice, Delivery, RunStatus
 
 if TYPE_CHECKING:
     import xarray
@@ -94,6 +94,30 @@ class Run:
         """Returns the status of the complete run. Raises as `iterate_slices` does."""
         list(self.iterate_slices(timeout_s=timeout_s))
         return self.get_status()
+
+    def wait_until_delivered(self, *, timeout_s: float | None = None) -> Delivery:
+        """Returns once the run is complete and the store of its `deliver_to` has confirmed it.
+
+        Raises:
+            RefusedError: If the job has no `deliver_to`.
+            RunFailedError: Once the saved slices of a failed or cancelled run are delivered.
+            TimeoutError: If the run is not delivered after `timeout_s`.
+        """
+        deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while True:
+            wait_s = min(_LONG_POLL_S, max(0, deadline - time.monotonic()))
+            target = f"{self._target}/delivery?wait_s={wait_s:.3f}"
+            answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
+            delivery = Delivery.parse_json(answer)
+            if delivery.state == "delivered":
+                self.wait_until_complete()
+                return delivery
+            if time.monotonic() >= deadline:
+                cause = f": {delivery.error}" if delivery.error else ""
+                raise TimeoutError(
+                    f"run {self.run_id} has delivered {delivery.slice_count} slices after "
+                    f"timeout_s={timeout_s}{cause}"
+                )
 
     def read_state(self, accepted_slice: AcceptedSlice) -> memoryview:
         """Downloads the slice's end state from a holder, and checks its digest.

@@ -83,6 +83,9 @@ class Backend {
   // an input blob is not in the store. The description's blobs are retained like uploads.
   virtual void complete_problem(const pb::Problem& problem,
                                 Callback<CompletedProblem> callback) = 0;
+  // As complete_problem, but ocean-heat gets a description too.
+  virtual void complete_described_problem(const pb::Problem& problem,
+                                          Callback<CompletedProblem> callback) = 0;
   // Runs `task` without a solve slot or artificial cost. Requires its inputs, and those of `job`.
   virtual void solve_task(const pb::Job& job, const pb::Task& task,
                           Callback<pb::TaskResult> callback) = 0;

@@ -47,6 +47,8 @@ Endpoint get_registered_model, attach_model;
 // run_endpoints.cpp
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 Result<std::string> get_run_id(const Request& request);
+// delivery_endpoints.cpp
+Endpoint get_delivery;
 // node_endpoints.cpp
 Endpoint get_health, get_cluster, get_demand, set_node_mode, get_drain_status, get_trace;
 // Fails with kUnavailable if nodes that did not contribute to `list` may have created a run.

@@ -31,6 +31,11 @@ class FakeBackend final : public Backend {
     callback(Error{ErrorCode::kUnavailable, "this backend has no workers"});
   }
 
+  void complete_described_problem(const pb::Problem& problem,
+                                  Callback<CompletedProblem> callback) override {
+    complete_problem(problem, std::move(callback));
+  }
+
   void complete_problem(const pb::Problem& problem, Callback<CompletedProblem> callback) override {
     if (defers_validations) return deferred_validations.push_back(std::move(callback));
     if (problem.model().name() != get_test_model().name) {

@@ -15,6 +15,7 @@
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "job/own_parts.h"
+#include "protocol/placement/delivering_node.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
@@ -314,7 +315,18 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
       if (const Result<void> checked = consume_job_conditions(jobs[index]); !checked)
         return respond(add_job_index(checked.error(), index, jobs.size()));
     }
-    respond_with_plan(service.workload, jobs, options, respond);
+    const auto check_stores = [&service, jobs = std::move(jobs), options,
+                               respond](const pb::ClusterStatus& cluster) {
+      std::set<std::string> store_names;
+      for (const pb::MemberStatus& member : cluster.members())
+        store_names.insert(member.store_names().begin(), member.store_names().end());
+      for (size_t index = 0; index < jobs.size(); ++index) {
+        if (const Result<void> checked = check_store(store_names, jobs[index]); !checked)
+          return respond(add_job_index(checked.error(), index, jobs.size()));
+      }
+      respond_with_plan(service.workload, jobs, options, respond);
+    };
+    get_cluster_status(service.backend, forward_errors<pb::ClusterStatus>(respond, check_stores));
   };
   const auto validate_jobs = [&service, respond, handle_jobs](Jobs jobs) {
     service.validator.complete_jobs(std::move(jobs), forward_errors<Jobs>(respond, handle_jobs));

@@ -72,9 +72,12 @@ Error attribute_validation_error(const Error& error, const pb::ModelSpecificatio
 }
 
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
+                                bool needs_description,
                                 const Callback<CompletedProblem>& callback) {
-  backend.complete_problem(submitted_problem, [&backend, model = submitted_problem.model(),
-                                               callback](Result<CompletedProblem> problem) {
+  const auto complete_problem =
+      needs_description ? &Backend::complete_described_problem : &Backend::complete_problem;
+  (backend.*complete_problem)(submitted_problem, [&backend, model = submitted_problem.model(),
+                                                  callback](Result<CompletedProblem> problem) {
     if (problem && problem->problem.slots_per_solve() <= 1 && !needs_cpu_class(problem->problem))
       return callback(std::move(problem));
     get_cluster_status(
@@ -91,13 +94,15 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
 // validated from step 0, which suffices for a provisional problem.
 void complete_job_problem(Backend& backend, const pb::Job& job,
                           const Callback<CompletedProblem>& callback) {
-  if (!lacks_placeholder(job)) return complete_and_check_problem(backend, job.problem(), callback);
-  const auto handle_result = [&backend, problem = job.problem(),
+  const bool needs_description = !job.deliver_to().empty();  // Delivery runs no model code.
+  if (!lacks_placeholder(job))
+    return complete_and_check_problem(backend, job.problem(), needs_description, callback);
+  const auto handle_result = [&backend, problem = job.problem(), needs_description,
                               callback](Result<CompletedProblem> result) {
     if (result || result.error().code != ErrorCode::kInvalidArgument)
       return callback(std::move(result));
     complete_and_check_problem(
-        backend, extend_to_step_zero(problem),
+        backend, extend_to_step_zero(problem), needs_description,
         [problem, result, callback](Result<CompletedProblem> whole_result) {
           if (!whole_result)
             return callback(whole_result.error().code == ErrorCode::kUnavailable ? whole_result
@@ -107,7 +112,7 @@ void complete_job_problem(Backend& backend, const pb::Job& job,
           callback(std::move(whole_result));
         });
   };
-  complete_and_check_problem(backend, job.problem(), handle_result);
+  complete_and_check_problem(backend, job.problem(), needs_description, handle_result);
 }
 
 }  // namespace

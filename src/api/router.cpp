@@ -54,6 +54,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/runs/:run_id/cancel", cancel_run},
     Route{"POST", "/v1/runs/:run_id/model", attach_model},
     Route{"GET", "/v1/runs/:run_id/slices", list_slices},
+    Route{"GET", "/v1/runs/:run_id/delivery", get_delivery},
     Route{"GET", "/v1/runs/:run_id/blobs/:sha256", download_blob},
 };
 

@@ -114,11 +114,27 @@ json format_run(const pb::RunStatus& run) {
     document["awaits_cpu_class"] = true;
   }
   if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
+  if (!run.deliver_to().empty()) document["delivery"] = format_delivery(run);
   if (run.awaits_model()) document["awaits_model"] = true;
   if (run.recomputing_slice_count() > 0)
     document["recomputing_slice_count"] = run.recomputing_slice_count();
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();
+  return document;
+}
+
+json format_delivery(const pb::RunStatus& run) {
+  const pb::DeliveryProgress& delivery = run.delivery();
+  json document{{"deliver_to", run.deliver_to()},
+                {"state", "pending"},
+                {"slice_count", delivery.slice_count()},
+                {"size_bytes", delivery.size_bytes()}};
+  if (!delivery.node_name().empty()) document["node"] = delivery.node_name();
+  if (!delivery.url().empty()) document["url"] = delivery.url();
+  if (!delivery.error().empty())
+    document.update({{"state", "retrying"}, {"error", delivery.error()}});
+  if (delivery.confirmed_at_ms() != 0)
+    document.update({{"state", "delivered"}, {"delivered_at_ms", delivery.confirmed_at_ms()}});
   return document;
 }
 
@@ -234,6 +250,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
          {"models", member.models()},
          {"allow_job_code", std::ranges::any_of(member.bundle_runtimes(), is_uploaded_runtime)},
          {"cpu_class", member.cpu_class()},
+         {"stores", member.store_names()},
          {"bundle_runtimes", member.bundle_runtimes()},
          {"memory_bytes", member.memory_bytes()},
          {"load", member.load()}});

@@ -20,6 +20,7 @@ std::string_view format_run_state(const pb::RunStatus& run);
 
 // The fields that every answer about a run has.
 nlohmann::json format_run(const pb::RunStatus& run);
+nlohmann::json format_delivery(const pb::RunStatus& run);
 // The fields that describe `job`, which is complete.
 nlohmann::json format_job_details(const pb::Job& job);
 nlohmann::json format_activity(const pb::RunStatus& run);

@@ -1,4 +1,4 @@
-parareal_add_component(daemon DEPENDS parareal_api parareal_worker parareal_job
+parareal_add_component(daemon DEPENDS parareal_api parareal_worker parareal_job parareal_delivery
                        parareal_bundle_packing)
 
 add_executable(parareald daemon_main.cpp)

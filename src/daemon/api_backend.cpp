@@ -108,8 +108,8 @@ void discard_damaged_inputs(const BackendServices& services, const pb::Problem& 
   run_file_operation(services, verify_inputs, callback);
 }
 
-void complete_bundled_problem(const BackendServices& services, const pb::Problem& problem,
-                              const api::Callback<CompletedProblem>& callback) {
+void complete_and_describe_problem(const BackendServices& services, const pb::Problem& problem,
+                                   const api::Callback<CompletedProblem>& callback) {
   const std::string path_prefix = services.store.make_temporary_path();
   const auto handle_problem = [&services, path_prefix,
                                callback](const Result<CompletedProblem>& completed) {
@@ -161,8 +161,16 @@ void ApiBackend::complete_problem(const pb::Problem& problem,
                                       const Result<pb::ModelBundle>& bundle) mutable {
     if (!bundle) return callback(bundle.error());
     *bundled_problem.mutable_model()->mutable_bundle() = *bundle;
-    complete_bundled_problem(services_, bundled_problem, callback);
+    complete_and_describe_problem(services_, bundled_problem, callback);
   });
+}
+
+void ApiBackend::complete_described_problem(const pb::Problem& problem,
+                                            api::Callback<CompletedProblem> callback) {
+  if (!has_proved_model(problem)) return complete_problem(problem, std::move(callback));
+  complete_and_describe_problem(
+      services_, problem,
+      std::bind_front(discard_damaged_inputs, std::cref(services_), problem, std::move(callback)));
 }
 
 void ApiBackend::sample_solvers(const pb::Job& job, api::Callback<SolverSample> callback) {

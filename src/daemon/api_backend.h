@@ -37,6 +37,8 @@ class ApiBackend final : public api::Backend {
   }
   void complete_problem(const pb::Problem& problem,
                         api::Callback<CompletedProblem> callback) override;
+  void complete_described_problem(const pb::Problem& problem,
+                                  api::Callback<CompletedProblem> callback) override;
   void solve_task(const pb::Job& job, const pb::Task& task,
                   api::Callback<pb::TaskResult> callback) override;
   Result<std::unique_ptr<api::BlobUpload>> create_blob_upload(const Digest& digest,

@@ -17,6 +17,7 @@
 #include "daemon/cluster_binding.h"
 #include "daemon/continuation_starter.h"
 #include "daemon/copy_check.h"
+#include "daemon/delivery_service.h"
 #include "daemon/idle_monitor.h"
 #include "daemon/join.h"
 #include "daemon/member_file.h"
@@ -318,13 +319,17 @@ class Daemon {
         event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, *bundle_resolver_,
         *worker_pool_,
         [this, services] {
-          return collect_metrics(config_.node, services, link_context_->statistics, *host_);
+          auto metrics = collect_metrics(config_.node, services, link_context_->statistics, *host_);
+          std::ranges::move(delivery_service_->get_metrics(), std::back_inserter(metrics));
+          return metrics;
         },
         [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
           sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
                      problem_completer_->get_command(), config_.cost_scale, job, callback);
         }});
     continuation_starter_.emplace(event_loop_, *backend_);
+    delivery_service_.emplace(event_loop_, *backend_, logger_, config_.node);
+    RETURN_IF_ERROR(delivery_service_->start(config_.stores));
     const api::ServerConfig server_config{
         .node_name = node_config.name,
         .listen_host = config_.api_listen_address.host,
@@ -432,6 +437,7 @@ class Daemon {
   std::optional<BundleResolver> bundle_resolver_;
   std::optional<ApiBackend> backend_;
   std::optional<ContinuationStarter> continuation_starter_;
+  std::optional<DeliveryService> delivery_service_;
   std::unique_ptr<api::Server> server_;
   std::optional<IdleMonitor> idle_monitor_;
 };

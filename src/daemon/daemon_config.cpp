@@ -166,6 +166,11 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
   config.idle_timeout_s = reader.get_number("idle_timeout_s", 0.1, 1e8, 0);
   if (config.idle_timeout_s > 0 && config.node.role != pb::NODE_ROLE_COMPUTE)
     reader.refuse_value("idle_timeout_s", "this key only with role = \"compute\"");
+  Result<StoreConfigs> stores = read_store_configs(reader, std::filesystem::absolute(directory));
+  RETURN_IF_ERROR(stores);
+  // A compute node's configuration may be a copy of a storage node's.
+  if (config.node.role == pb::NODE_ROLE_STORAGE) config.stores = *std::move(stores);
+  for (const auto& [name, store] : config.stores) config.node.store_names.push_back(name);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   return config;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "delivery/store_config.h"
 #include "protocol/core/node_config.h"
 #include "transport/address.h"
 
@@ -28,6 +29,7 @@ struct DaemonConfig {
   std::filesystem::path token_file;
   std::filesystem::path member_file;
   std::filesystem::path mount_file;
+  StoreConfigs stores;
   double cost_scale = 1;
   double disk_share = 1;
   double idle_timeout_s = 0;  // 0 for none.

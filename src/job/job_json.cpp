@@ -14,6 +14,7 @@
 #include "common/limits.h"
 #include "job/bundle_json.h"
 #include "job/data_set_name.h"
+#include "job/delivery_target.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "job/slice_selector.h"
@@ -297,6 +298,7 @@ Result<pb::Job> parse_job(const json& document) {
   // An explicit 0 is refused: in a pb::Job it means "keep", the opposite of what it reads as.
   job.set_retention_days(
       reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0));
+  job.set_deliver_to(read_delivery_target(reader));
   job.set_create_timeout_s(reader.get_number("create_timeout_s", 0, kMaxSolveTimeoutS, 0));
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
@@ -345,6 +347,7 @@ json format_job(const pb::Job& job) {
   if (!problem.cpu_class().empty()) document["cpu_class"] = problem.cpu_class();
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
+  if (!job.deliver_to().empty()) document["deliver_to"] = job.deliver_to();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
   if (job.create_timeout_s() > 0)
     document["create_timeout_s"] = format_number(job.create_timeout_s());

@@ -88,6 +88,11 @@ Result<nlohmann::json> parse_toml(std::string_view text, const std::string& file
   return make_error(ErrorCode::kInvalidArgument, "{}: {}", file_name, document.error().message);
 } catch (const toml::parse_error& error) {
   const toml::source_position position = error.source().begin;
+  // Both the description and the line could quote a store's credentials.
+  if (text.find("access_key") != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: invalid TOML (UTF-8)", file_name,
+                      position.line, position.column);
+  }
   return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: invalid TOML (UTF-8): {}\n  {}",
                     file_name, position.line, position.column, error.description(),
                     get_line(text, position.line));

@@ -159,6 +159,7 @@ class ZarrFile final : public ArrayFile {
   Result<void> close_file() override {
     write_batch();
     RETURN_IF_ERROR(status_);
+    destination_->set_stored_record_count(record_count_);
     return destination_->write_metadata(list_metadata());
   }
 
@@ -198,6 +199,8 @@ class ZarrFile final : public ArrayFile {
       return destination_->write_chunk(chunk);
     };
     status_ = run_parallel_loop(static_cast<int>(batch_.size()), kWriterThreadCount, write_chunk);
+    // The last record may have further variables.
+    if (status_ && record_count_ > 0) destination_->set_stored_record_count(record_count_ - 1);
     batch_.clear();
     batch_size_bytes_ = 0;
   }

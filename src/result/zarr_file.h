@@ -23,6 +23,8 @@ class ZarrDestination {
 
   // Stores a chunk that further records would not change. Called on several threads.
   virtual Result<void> write_chunk(const ZarrObject& chunk) = 0;
+  // Every chunk of the first `count` records has been written.
+  virtual void set_stored_record_count(size_t /*count*/) {}
   // Stores the other objects in their order, after all chunks. None refers to a later one.
   virtual Result<void> write_metadata(const std::vector<ZarrObject>& objects) = 0;
   virtual Result<void> commit() = 0;

@@ -6,6 +6,7 @@
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "scheme/model/state_description.h"
+#include "scheme/selection/model_id.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
@@ -75,7 +76,7 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
     // The model refuses a job with kInvalidArgument. Its other failures may be faults of this node.
     const bool has_fault = !response && response.error().code == ErrorCode::kModelFailure;
     const QueryEnd end = worker->is_running() && !has_fault ? QueryEnd::kAnswer : failure;
-    if (response && response->has_model_description() &&
+    if (response && response->has_model_description() && !has_proved_model(response->problem()) &&
         find_initial_state(response->problem()) == nullptr)
       return add_initial_state(executor, *worker, path_prefix, *response, handle_response);
     worker->terminate();

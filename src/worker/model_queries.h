@@ -32,7 +32,7 @@ class ProblemCompleter {
   // Fails with kInvalidArgument if an input is not in the store, or if the model is unknown,
   // refuses the job or crashes repeatedly. Fails with kUnavailable if the worker hangs, or if one
   // without the job dies too. `callback` may run before the function returns.
-  // For a plug-in, the caller then applies commit_description_files to `path_prefix`.
+  // The caller then applies commit_description_files to `path_prefix`, which a plug-in requires.
   void complete_problem(const pb::Problem& problem, Callback callback,
                         const std::string& path_prefix = "");
   const WorkerCommand& get_command() const { return command_; }

@@ -175,9 +175,12 @@ class WorkerServer {
     Result<pb::StateDescription> description = describe_state(**model_);
     RETURN_IF_ERROR(description);
     *response.mutable_state_description() = *std::move(description);
-    if (has_proved_model(problem_)) return {};
-    for (const std::string& assignment : (*model_)->list_omitted_defaults())
-      response.add_omitted_defaults(assignment);
+    if (!has_proved_model(problem_)) {
+      for (const std::string& assignment : (*model_)->list_omitted_defaults())
+        response.add_omitted_defaults(assignment);
+    } else if (path_prefix.empty()) {
+      return {};
+    }
     Result<pb::ModelDescription> fields = write_field_files(**model_, path_prefix);
     RETURN_IF_ERROR(fields);
     *response.mutable_model_description() = *std::move(fields);

@@ -13,6 +13,7 @@ import pytest
 from openapi_document import DOCUMENT, OPERATIONS, get_response_content, validate_json
 from prometheus_client.parser import text_string_to_metric_families
 from support.harness import SLOW_JOB, SMALL_JOB, TIMEOUT_S, wait_until
+from support.stores import configure_stores
 
 PUBLIC_OPERATIONS = {"getStatusPage", "getPageFile", "getHealth"}
 
@@ -170,17 +171,28 @@ def exercise_plugin_run(api):
     api.submit_job("openapi-other-plugin", job | other_keys, expected_status=400)
 
 
+def exercise_delivery(cluster, store_directory):
+    configure_stores(cluster, archive={"directory": str(store_directory)})
+    api = DocumentedApi(cluster, cluster.get_token())
+    run_id = api.submit_job("openapi-delivered", SMALL_JOB | {"deliver_to": "archive"})["run_id"]
+    delivery = api.call("getDelivery", query={"wait_s": 60}, run_id=run_id)
+    assert delivery["state"] == "delivered"
+    assert api.call("getRun", query={"job": 1}, run_id=run_id)["delivery"] == delivery
+    return api.successful_operations
+
+
 def test_schemas_are_valid():
     for schema in DOCUMENT["components"]["schemas"].values():
         jsonschema.Draft202012Validator.check_schema(schema)
 
 
-def test_every_operation_answers_as_documented(api):
+def test_every_operation_answers_as_documented(api, start_cluster, tmp_path):
     exercise_node_operations(api)
     exercise_complete_run(api)
     exercise_cancelled_run(api)
     exercise_plugin_run(api)
     exercise_data_set(api)
+    api.successful_operations |= exercise_delivery(start_cluster(3), tmp_path)
     assert api.successful_operations == OPERATIONS.keys()
 
 

@@ -6,6 +6,7 @@ import hashlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -355,3 +356,17 @@ class Cluster(Client):
         api_urls = [self.nodes[index]["api_url"] for index in node_indexes]
         path.write_text(format_toml({"api_urls": api_urls, "token_file": "token"}))
         return Client(path, self.environment)
+
+
+@contextlib.contextmanager
+def open_cluster(directory, node_count, *options, environment=None):
+    cluster = Cluster(directory, environment)
+    cluster.start_nodes("--nodes", node_count, *options)
+    try:
+        yield cluster
+    finally:
+        with cluster.exit_stack:
+            cluster.stop_nodes()
+        (directory / "cluster.json").unlink()  # Releases the ports.
+        for data_directory in directory.glob("*/data"):  # The logs stay.
+            shutil.rmtree(data_directory)

@@ -74,6 +74,11 @@ function describeErrorBound(run) {
   return `${format(run.error_bound)}, ${relation} tolerance ${format(run.tolerance)}`;
 }
 
+function describeDelivery({ state, slice_count, url, deliver_to, error }) {
+  const text = `${formatQuantity(slice_count, "slice")} in ${url ?? deliver_to}`;
+  return `${state}: ${text}${error ? `; ${error}` : ""}`;
+}
+
 // Returns [term, value] pairs.
 export function listFacts(run) {
   const savedPercent = Math.floor((100 * run.accepted_count) / run.slice_count);
@@ -88,6 +93,7 @@ export function listFacts(run) {
     "Work ratio": formatWorkRatio(run),
     Elapsed: formatDuration((run.finished_at_ms ?? Date.now()) - run.submitted_at_ms),
     Finish: formatFinishTime(run),
+    Delivery: run.delivery && describeDelivery(run.delivery),
     Gangs: isActive(run) &&
       (run.gang_count ? `${run.gang_count}, with ${formatQuantity(run.gang_size, "slot")}` : "none"),
   }).filter(([, value]) => value);

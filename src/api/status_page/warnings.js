@@ -66,6 +66,8 @@ function listRunWarnings(runs) {
     (run) => run.stall_cause && `Stalled: ${run.stall_cause}`,
     (run) => run.state === "unavailable" && "No majority of the record's holders answers",
     (run) => isOverdue(run, runs) && overdueCause,
+    (run) => run.delivery?.error &&
+      `Delivery to the store ${run.delivery.deliver_to.split("/")[0]} fails`,
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
     (run) => run.degraded_input_count > 0 && "Inputs have fewer than two copies",
     (run) => run.retired_holder_count > 0 && "The record has holders on retired disks",

@@ -65,6 +65,10 @@ Result<nlohmann::json> RemoteRun::get_status(const std::string& query) const {
   return client_->call("GET", get_target() + query);
 }
 
+Result<nlohmann::json> RemoteRun::get_delivery(double wait_s) const {
+  return client_->call("GET", fmt::format("{}/delivery?wait_s={}", get_target(), wait_s));
+}
+
 Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) const {
   const Result<nlohmann::json> response = client_->call(
       "GET", fmt::format("{}/slices?from={}&wait_s={}", get_target(), first_slice_index, wait_s));

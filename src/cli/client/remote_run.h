@@ -42,6 +42,8 @@ class RemoteRun {
   Result<nlohmann::json> get_status(const std::string& query = "") const;
   // Waits up to `wait_s` for slice `first_slice_index` to be saved or for the run to end.
   Result<SliceList> list_slices(int first_slice_index, double wait_s = 0) const;
+  // Waits up to `wait_s` for the store to confirm the run.
+  Result<nlohmann::json> get_delivery(double wait_s) const;
   // Asks `holder_urls` first. The values have the blob's digest.
   Result<std::vector<double>> download_blob(const pb::Blob& blob,
                                             const std::vector<std::string>& holder_urls = {}) const;

@@ -195,6 +195,16 @@ std::string format_run_summary(const json& status) {
     text += fmt::format("; {}: {}", status["error"].at("code").get<std::string>(),
                         status["error"].at("message").get<std::string>());
   }
+  if (status.contains("delivery")) {
+    const json& delivery = status["delivery"];
+    const std::string url = delivery.value("url", delivery.at("deliver_to"));
+    text +=
+        delivery.at("state") == "delivered"
+            ? "; delivered to " + url
+            : fmt::format("; {} slices delivered to {}", delivery.at("slice_count").dump(), url);
+    if (delivery.contains("error"))
+      text += "; delivery is retrying: " + delivery["error"].get<std::string>();
+  }
   for (const char* key : {"output", "raw_directory"}) {
     if (status.contains(key)) text += ", written to " + status[key].get<std::string>();
   }

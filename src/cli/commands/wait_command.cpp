@@ -1,24 +1,50 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/run_report.h"
+#include "cli/support/console.h"
 
 namespace parareal::cli {
 namespace {
 
+constexpr double kDeliveryPollS = 2;
+
+// Does nothing for a run without deliver_to.
+Result<void> wait_for_delivery(Connection& connection, nlohmann::json& status) {
+  const Result<RemoteRun> run = connection.get_run(status.at("run_id"));
+  RETURN_IF_ERROR(run);
+  bool has_warned = false;
+  while (status.contains("delivery") && status["delivery"].at("state") != "delivered") {
+    if (status["delivery"].contains("error") && !std::exchange(has_warned, true)) {
+      print_warnings("run " + run->get_id(),
+                     {"delivery is retrying: " + status["delivery"]["error"].get<std::string>()});
+    }
+    Result<nlohmann::json> delivery = run->get_delivery(kDeliveryPollS);
+    RETURN_IF_ERROR(delivery);
+    status["delivery"] = *std::move(delivery);
+  }
+  return {};
+}
+
 struct WaitCommand {
   Connection connection;
   std::vector<std::string> run_ids;
+  bool awaits_delivery = false;
 
   void add_options(Command& command) {
     command.add_required("RUN", run_ids, "Run IDs");
+    command.add_flag("--delivered", awaits_delivery,
+                     "Also wait until the store of deliver_to has confirmed each run");
     connection.add_options(command, kLongRetryTimeoutS);
   }
 
   Result<ExitCode> execute() {
-    const Result<std::vector<nlohmann::json>> statuses = wait_for_runs(connection, run_ids);
+    Result<std::vector<nlohmann::json>> statuses = wait_for_runs(connection, run_ids);
     RETURN_IF_ERROR(statuses);
     ExitCode exit_code = ExitCode::kSuccess;
-    for (const nlohmann::json& status : *statuses) report_outcome(status, exit_code);
+    for (nlohmann::json& status : *statuses) {
+      if (awaits_delivery) RETURN_IF_ERROR(wait_for_delivery(connection, status));
+      report_outcome(status, exit_code);
+    }
     return exit_code;
   }
 };

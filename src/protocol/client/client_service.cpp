@@ -114,6 +114,11 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return dequeue_run(request, std::move(handler));
     case pb::ClientRequest::kTakeStartRequests:
       return handler(take_start_requests());
+    case pb::ClientRequest::kListDeliveries:
+      return handler(deliveries_.list_deliveries());
+    case pb::ClientRequest::kReportDelivery:
+      return route_request(context_, request.report_delivery().run_id(), request,
+                           std::move(handler));
     case pb::ClientRequest::kListRuns:
       return lister_.list_runs(request.list_runs(), std::move(handler));
     case pb::ClientRequest::kFetchBlob:
@@ -376,6 +381,7 @@ pb::ClientResponse ClientService::describe_cluster() {
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();
     status.set_cpu_class(member.process().cpu_class());
+    *status.mutable_store_names() = member.process().store_names();
     *status.mutable_bundle_runtimes() = member.process().bundle_runtimes();
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;

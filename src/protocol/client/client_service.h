@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/client/data_set_service.h"
+#include "protocol/client/delivery_listing.h"
 #include "protocol/client/mode_change.h"
 #include "protocol/client/run_listing.h"
 #include "protocol/client/run_reservations.h"
@@ -44,6 +45,7 @@ class ClientService {
   RunReservations reservations_{context_};
   ModeChanger modes_{context_};
   DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
+  DeliveryLister deliveries_{context_};
   std::set<std::string> start_request_run_ids_;
 };
 

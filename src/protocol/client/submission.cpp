@@ -10,6 +10,7 @@
 #include "protocol/client/record_creation.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/cpu_classes.h"
+#include "protocol/placement/delivering_node.h"
 #include "protocol/placement/record_group.h"
 #include "protocol/record/record_state.h"
 #include "protocol/runs/run_directory.h"
@@ -87,6 +88,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
     RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
     RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
   }
+  RETURN_IF_ERROR(check_store(context.membership, job));
   RETURN_IF_ERROR(check_uploads(blobs, job));
   pb::Register value;
   pb::RunDefinition& definition = *value.mutable_definition();
@@ -109,6 +111,8 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   pb::RunSummary& summary = *value.mutable_summary();
   summary = choose_first_holders(context.membership, run_id);
   summary.set_version(1);
+  summary.set_awaits_delivery(!job.deliver_to().empty());
+  summary.set_store_name(get_store_name(job));
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
   // The job's blobs are stored before the run exists, so the free space then reflects them.
   const int64_t blob_bytes = get_quorum_size(context, summary) *

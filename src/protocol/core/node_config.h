@@ -33,6 +33,7 @@ struct NodeConfig {
   // The get_model_id of each built-in model, and the name of each registered one.
   std::vector<std::string> models;
   std::vector<std::string> bundle_runtimes;  // Each get_bundle_runtime that the node accepts.
+  std::vector<std::string> store_names{};    // Those to which the node can deliver.
   // Every protocol timeout is a multiple of this. A silent node is replaced after 6 intervals.
   Duration heartbeat_interval = std::chrono::seconds(1);
   // Must differ at every start. The disk ID and boot ID derive from it.

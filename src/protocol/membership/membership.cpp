@@ -127,6 +127,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   own_process_.set_memory_bytes(config.memory_bytes);
   own_process_.mutable_models()->Add(config.models.begin(), config.models.end());
   own_process_.set_cpu_class(config.cpu_class);
+  own_process_.mutable_store_names()->Add(config.store_names.begin(), config.store_names.end());
   own_process_.mutable_bundle_runtimes()->Add(config.bundle_runtimes.begin(),
                                               config.bundle_runtimes.end());
 

@@ -470,6 +470,7 @@ bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
 std::optional<int64_t> RecordReplica::get_retention_period_ms() const {
   const double retention_days = state_.get_job().retention_days();
   if (state_.get_summary().state() == pb::RUN_STATE_RUNNING || !(retention_days > 0)) return {};
+  if (state_.get_summary().awaits_delivery()) return {};
   return static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
 }
 

@@ -32,6 +32,9 @@ class RecordReplica {
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
   const RecomputationReports& get_recomputations() const { return recomputations_; }
+  // The latest report of the delivering node. It is neither stored nor replicated.
+  const pb::DeliveryProgress& get_delivery_report() const { return delivery_report_; }
+  void set_delivery_report(const pb::DeliveryProgress& report) { delivery_report_ = report; }
 
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();
@@ -84,7 +87,7 @@ class RecordReplica {
   // Whether enough of the holders of `next` have just answered for it to replace the summary.
   bool can_serve_record(const pb::RunSummary& next) const;
   std::optional<pb::Failure> find_failure() const;
-  // Absent unless the run has ended and has `retention_days`.
+  // Absent unless the run has ended, has `retention_days` and awaits no delivery.
   std::optional<int64_t> get_retention_period_ms() const;
   // The time until the holders' ages should be compared with that period; at most 0 if due.
   std::optional<int64_t> compute_expiry_delay_ms() const;
@@ -103,6 +106,7 @@ class RecordReplica {
   InputReplicator inputs_;
   PartLossCheck part_losses_{context_};
   RecomputationReports recomputations_{context_.runtime};
+  pb::DeliveryProgress delivery_report_;
   // Since when the catalog has been seen to lack this replica's register.
   std::optional<Instant> unpublished_since_;
   // Such copies have outlasted an earlier admission, and continue without one.

@@ -345,6 +345,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
     if (request.has_data_set()) return send_response(caller, std::move(response));
     if (response.has_run()) {
+      describe_delivery(context_.membership, replica->get_state().get_register(),
+                        replica->get_delivery_report(), *response.mutable_run());
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
       response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
       if (response.run().state() == pb::RUN_STATE_RUNNING) {
@@ -360,6 +362,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       send_response(caller, std::move(response));
     }
   };
+  if (request.has_report_delivery())
+    replica->set_delivery_report(request.report_delivery().progress());
   if (request.has_cancel_run()) {
     replica->decide(
         [](pb::Register& value, int64_t now_ms) {
@@ -379,6 +383,12 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     replica->decide(
         [request](pb::Register& value, int64_t) {
           return attach_bundle(value, request.attach_model().bundle());
+        },
+        answer);
+  } else if (request.report_delivery().is_confirmed()) {
+    replica->decide(
+        [request](pb::Register& value, int64_t now_ms) {
+          return confirm_delivery(value, request.report_delivery(), now_ms);
         },
         answer);
   } else if (request.has_dequeue_run()) {

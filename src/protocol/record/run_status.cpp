@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/delivering_node.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
@@ -191,6 +192,19 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   add_inherited_error(state, status);
   if (step_count > 0) status.set_work_ratio(work / step_count);
   return status;
+}
+
+void describe_delivery(const Membership& membership, const pb::Register& value,
+                       const pb::DeliveryProgress& report, pb::RunStatus& status) {
+  status.set_deliver_to(value.definition().job().deliver_to());
+  if (status.deliver_to().empty()) return;
+  pb::DeliveryProgress& delivery = *status.mutable_delivery();
+  delivery = value.has_delivery() ? value.delivery() : report;
+  if (value.has_delivery()) return;
+  const std::string& store_name = value.summary().store_name();
+  delivery.set_node_name(find_delivering_node(membership, status.run_id(), store_name));
+  if (delivery.node_name().empty())
+    delivery.set_error(fmt::format("no live storage node has the store {}", store_name));
 }
 
 }  // namespace parareal

@@ -9,4 +9,8 @@ namespace parareal {
 pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
                               int saved_count, const pb::ClientRequest::GetRun& request);
 
+// `report` is shown until the register has the confirmed delivery.
+void describe_delivery(const Membership& membership, const pb::Register& value,
+                       const pb::DeliveryProgress& report, pb::RunStatus& status);
+
 }  // namespace parareal

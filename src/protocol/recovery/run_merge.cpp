@@ -128,6 +128,10 @@ RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
   const bool had_ended =
       summary.state() != pb::RUN_STATE_RUNNING || published_state != pb::RUN_STATE_RUNNING;
   summary.set_state(pb::RUN_STATE_RUNNING);
+  if (!is_delivery_satisfied(run.value)) {
+    run.value.clear_delivery();
+    summary.set_awaits_delivery(true);
+  }
   run.value.clear_failure();
   run.value.clear_finished_at_ms();
   if (published_state == pb::RUN_STATE_CANCELLED ||

@@ -25,10 +25,12 @@ double compute_summation_bound(int64_t term_count, double magnitude_sum);
 class RecordAssembler {
  public:
   // `problem` outlives the assembler. A slice that ends at `end_step_index` ends its period.
-  explicit RecordAssembler(const pb::Problem& problem, int64_t end_step_index = INT64_MAX)
-      : problem_(problem), end_step_index_(end_step_index) {}
+  // A mean that begins before `first_slice_index` lacks its earlier samples.
+  explicit RecordAssembler(const pb::Problem& problem, int64_t end_step_index = INT64_MAX,
+                           int first_slice_index = 0)
+      : problem_(problem), end_step_index_(end_step_index), slice_index_(first_slice_index) {}
 
-  // Takes the diagnostics of the next slice, from 0 on, and returns the records that end in it.
+  // Takes the diagnostics of the next slice and returns the records that end in it.
   std::vector<OutputRecord> add_slice(std::span<const double> diagnostics);
 
  private:
@@ -36,7 +38,7 @@ class RecordAssembler {
 
   const pb::Problem& problem_;
   const int64_t end_step_index_;
-  int slice_index_ = 0;
+  int slice_index_;
   OutputRecord sum_{};  // Of the current period; without values before its first sample.
   double max_magnitude_ = 0;
 };

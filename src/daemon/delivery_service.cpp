@@ -1,0 +1,249 @@
+#include "daemon/delivery_service.h"
+
+#include <unistd.h>
+
+#include <ranges>
+#include <thread>
+
+#include "delivery/run_delivery.h"
+#include "protocol/placement/delivering_node.h"
+#include "worker/process/nice_values.h"
+
+namespace parareal {
+namespace {
+
+// Of each store, so that an outage of one does not delay the others.
+constexpr int kMaxAttemptCount = 2;
+// Both in heartbeat intervals. The end of a run starts an attempt at once.
+constexpr int kAttemptPeriod = 3;
+constexpr int kInactivityTimeout = 20;
+constexpr int kPollsPerInterval = 4;
+constexpr int64_t kMaxPartialMeanBytes = int64_t{256} << 20;
+constexpr int kMaxDataSetCount = 2;
+constexpr std::chrono::seconds kStopTimeout{2};
+
+}  // namespace
+
+DeliveryService::DeliveryService(boost::asio::io_context& event_loop, api::Backend& backend,
+                                 Logger& logger, const NodeConfig& config)
+    : timer_(event_loop),
+      backend_(backend),
+      logger_(logger),
+      node_name_(config.name),
+      heartbeat_interval_(config.heartbeat_interval),
+      blocking_backend_(std::make_shared<BlockingBackend>(event_loop, backend)) {}
+
+DeliveryService::~DeliveryService() {
+  *stop_flag_ = true;
+  blocking_backend_->disconnect();
+  const Clock::time_point deadline = Clock::now() + kStopTimeout;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (entry.thread_end.valid()) entry.thread_end.wait_until(deadline);
+  }
+}
+
+Result<void> DeliveryService::start(const StoreConfigs& configs) {
+  for (const auto& [name, config] : configs) {
+    Result<std::shared_ptr<ObjectStore>> store = config.directory.empty()
+                                                     ? open_bucket_store(config, stop_flag_)
+                                                     : open_directory_store(config.directory);
+    RETURN_IF_ERROR(store);
+    stores_[name] = *std::move(store);
+  }
+  if (!stores_.empty()) schedule_poll();
+  return {};
+}
+
+std::vector<api::Metric> DeliveryService::get_metrics() const {
+  double failing_count = 0;
+  for (const Entry& entry : std::views::values(entries_))
+    failing_count += !entry.progress.error().empty();
+  return {{"delivery_pending_runs", "Runs that this node is delivering.",
+           static_cast<double>(entries_.size())},
+          {"delivery_failing_runs", "Those whose latest attempt failed.", failing_count},
+          {"delivery_failures_total", "Failed attempts to deliver.",
+           static_cast<double>(failure_count_)},
+          {"delivered_runs_total", "Runs that a store has confirmed to this node.",
+           static_cast<double>(confirmed_run_count_)},
+          {"delivered_bytes_total", "The size of those runs in their stores.",
+           static_cast<double>(confirmed_size_bytes_)}};
+}
+
+void DeliveryService::schedule_poll() {
+  timer_.expires_after(heartbeat_interval_ / kPollsPerInterval);
+  timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    schedule_poll();
+    pb::ClientRequest request;
+    request.mutable_list_deliveries();
+    backend_.send_request(request, [this](const pb::ClientResponse& assignments) {
+      update_entries(assignments);
+      report_blocked_attempts();
+      start_due_attempts();
+    });
+  });
+}
+
+void DeliveryService::update_entries(const pb::ClientResponse& assignments) {
+  for (Entry& entry : std::views::values(entries_)) entry.is_assigned = false;
+  for (const pb::RunStatus& run : assignments.runs()) {
+    Entry& entry = entries_[run.run_id()];
+    entry.is_assigned = true;
+    entry.store_name = run.deliver_to();
+    if (run.state() != pb::RUN_STATE_RUNNING && !entry.is_busy &&
+        !std::exchange(entry.has_ended, true))
+      entry.due_time = {};
+  }
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (entry.attempt) entry.attempt->is_cancelled = !entry.is_assigned;
+  }
+  std::erase_if(entries_,
+                [](const auto& item) { return !item.second.is_assigned && !item.second.is_busy; });
+}
+
+void DeliveryService::start_due_attempts() {
+  std::map<std::string, int> attempt_counts;
+  std::multimap<Clock::time_point, std::string> due_run_ids;
+  for (const auto& [run_id, entry] : entries_) {
+    attempt_counts[entry.store_name] += entry.is_busy;
+    if (entry.is_assigned && !entry.is_busy && entry.due_time <= Clock::now())
+      due_run_ids.emplace(entry.due_time, run_id);
+  }
+  for (const std::string& run_id : std::views::values(due_run_ids)) {
+    Entry& entry = entries_.at(run_id);
+    if (attempt_counts[entry.store_name]++ >= kMaxAttemptCount) continue;
+    entry.is_busy = true;
+    pb::ClientRequest request;
+    request.mutable_get_run()->set_run_id(run_id);
+    request.mutable_get_run()->set_include_job(true);
+    request.mutable_get_run()->set_include_slices(true);
+    backend_.send_request(request, std::bind_front(&DeliveryService::handle_run, this, run_id));
+  }
+}
+
+void DeliveryService::handle_run(const std::string& run_id, const pb::ClientResponse& response) {
+  Entry& entry = entries_.at(run_id);
+  const pb::RunStatus& run = response.run();
+  if (!stores_.contains(get_store_name(run.job())) || run.is_queued() ||
+      run.delivery().confirmed_at_ms() != 0)
+    return release_entry(entry);
+  if (!entry.delivery || !entry.delivery->has_definition(run)) create_delivery(entry, run);
+  if (run.state() != pb::RUN_STATE_RUNNING || run.slices_size() > entry.progress.slice_count())
+    return start_thread(entry, run);
+  // The holder that has the last report may have been lost.
+  if (run.delivery().slice_count() != entry.progress.slice_count() ||
+      run.delivery().error() != entry.progress.error())
+    backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
+  release_entry(entry);
+}
+
+void DeliveryService::release_entry(Entry& entry) {
+  entry.is_busy = false;
+  entry.due_time = Clock::now() + kAttemptPeriod * heartbeat_interval_;
+  blocking_backend_->post_handler([this] { start_due_attempts(); });
+}
+
+void DeliveryService::create_delivery(Entry& entry, const pb::RunStatus& run) {
+  const pb::Problem& problem = run.job().problem();
+  entry.reserved_bytes = problem.output_request().has_means() ? problem.state_size_bytes() : 0;
+  int64_t total_bytes = 0;
+  for (const Entry& other : std::views::values(entries_)) total_bytes += other.reserved_bytes;
+  if (total_bytes > kMaxPartialMeanBytes) entry.reserved_bytes = 0;
+  entry.delivery = std::make_shared<RunDelivery>(stores_.at(get_store_name(run.job())), run,
+                                                 /*keeps_partial_mean=*/entry.reserved_bytes > 0);
+  entry.progress.Clear();
+}
+
+void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
+  entry.attempt = std::make_shared<Attempt>();
+  std::promise<void> thread_end;
+  entry.thread_end = thread_end.get_future();
+  // The thread uses `this` only on the event loop.
+  std::thread([this, run, backend = blocking_backend_, delivery = entry.delivery,
+               attempt = entry.attempt, thread_end = std::move(thread_end)]() mutable {
+    thread_end.set_value_at_thread_exit();
+    std::ignore = nice(kBulkNiceIncrement);
+    const auto read_array = [&](const pb::Blob& blob) -> Result<std::vector<double>> {
+      if (attempt->is_cancelled) return Error{ErrorCode::kUnavailable, "the attempt was cancelled"};
+      attempt->activity_time = Clock::now();
+      return backend->read_array(run.run_id(), blob);
+    };
+    backend->post_handler(std::bind_front(&DeliveryService::finish_attempt, this, run,
+                                          delivery->publish_slices(run, read_array)));
+  }).detach();
+}
+
+void DeliveryService::finish_attempt(const pb::RunStatus& run, const Result<void>& outcome) {
+  Entry& entry = entries_.at(run.run_id());
+  entry.attempt.reset();
+  release_entry(entry);
+  if (!entry.is_assigned && !outcome) return;
+  // A node that takes over learns the versions of the metadata from one conflict for each data set.
+  entry.conflict_count =
+      !outcome && outcome.error().code == ErrorCode::kConflict ? entry.conflict_count + 1 : 0;
+  if (entry.conflict_count > 0 && entry.conflict_count <= kMaxDataSetCount) {
+    entry.due_time = {};
+    return;
+  }
+  if (outcome) {
+    entry.progress = entry.delivery->get_progress();
+  } else {
+    ++failure_count_;
+    set_error(run.run_id(), entry, outcome.error().message);
+  }
+  pb::ClientRequest report = make_report(run.run_id(), entry);
+  const bool is_confirmed = outcome && run.state() != pb::RUN_STATE_RUNNING;
+  report.mutable_report_delivery()->set_is_confirmed(is_confirmed);
+  report.mutable_report_delivery()->set_submitted_at_ms(run.submitted_at_ms());
+  backend_.send_request(report, [this, is_confirmed](const pb::ClientResponse& response) {
+    const pb::DeliveryProgress& delivery = response.run().delivery();
+    if (!is_confirmed || delivery.confirmed_at_ms() == 0) return;
+    ++confirmed_run_count_;
+    confirmed_size_bytes_ += delivery.size_bytes();
+    logger_.write_log(LogLevel::kInfo,
+                      fmt::format("run_id={} is delivered: slice_count={} url={:?}",
+                                  response.run().run_id(), delivery.slice_count(), delivery.url()));
+  });
+}
+
+// A call to a file system has no timeout.
+void DeliveryService::report_blocked_attempts() {
+  const Clock::time_point now = Clock::now();
+  std::set<std::string> blocked_store_names;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (entry.attempt &&
+        now - entry.attempt->activity_time.load() > kInactivityTimeout * heartbeat_interval_)
+      blocked_store_names.insert(entry.store_name);
+  }
+  for (auto& [run_id, entry] : entries_) {
+    if (!blocked_store_names.contains(entry.store_name) ||
+        now - std::max(entry.due_time, entry.blockage_report_time) <
+            kAttemptPeriod * heartbeat_interval_) {
+      continue;
+    }
+    entry.blockage_report_time = now;
+    set_error(run_id, entry,
+              fmt::format("the store {} is slow or does not answer", entry.store_name));
+    backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
+  }
+}
+
+void DeliveryService::set_error(const std::string& run_id, Entry& entry,
+                                const std::string& message) {
+  if (entry.progress.error().empty())
+    logger_.write_log(LogLevel::kWarning,
+                      fmt::format("run_id={}: retrying its delivery: {}", run_id, message));
+  entry.progress.set_error(message);
+}
+
+pb::ClientRequest DeliveryService::make_report(const std::string& run_id,
+                                               const Entry& entry) const {
+  pb::ClientRequest request;
+  pb::ClientRequest::ReportDelivery& report = *request.mutable_report_delivery();
+  report.set_run_id(run_id);
+  *report.mutable_progress() = entry.progress;
+  report.mutable_progress()->set_node_name(node_name_);
+  return request;
+}
+
+}  // namespace parareal

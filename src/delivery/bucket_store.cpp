@@ -1,0 +1,211 @@
+// An ObjectStore on the S3 protocol, with path-style URLs and Signature Version 4.
+#include <openssl/evp.h>
+
+#include <array>
+#include <boost/algorithm/string/replace.hpp>
+#include <mutex>
+
+#include "delivery/curl_library.h"
+#include "delivery/object_store.h"
+#include "job/delivery_target.h"
+
+namespace parareal {
+namespace {
+
+constexpr long kConnectTimeoutS = 5;
+constexpr long kSilenceTimeoutS = 30;
+constexpr long kUploadBufferSizeBytes = 512 << 10;
+
+struct Response {
+  long status_code = 0;
+  curl_off_t content_length = -1;
+  std::string etag;
+  std::string body;
+};
+
+std::string encode_md5(std::string_view content) {
+  const std::string digest = compute_md5(content);
+  std::array<unsigned char, 32> text{};
+  const int length =
+      EVP_EncodeBlock(text.data(), reinterpret_cast<const unsigned char*>(digest.data()),
+                      static_cast<int>(digest.size()));
+  return {text.begin(), text.begin() + length};
+}
+
+// The rest of an error's body may quote the access key and the signature.
+std::string extract_error_code(std::string_view body) {
+  constexpr std::string_view kStartTag = "<Code>";
+  const size_t start = body.find(kStartTag);
+  if (start == std::string_view::npos) return "";
+  body.remove_prefix(start + kStartTag.size());
+  const std::string code(body.substr(0, body.find('<')));
+  return is_portable_name(code) ? " " + code : "";
+}
+
+class BucketStore final : public ObjectStore {
+ public:
+  BucketStore(const CurlLibrary& curl, StoreConfig config, StopFlag stop_flag)
+      : curl_(curl), config_(std::move(config)), stop_flag_(std::move(stop_flag)) {}
+
+  std::string get_url(const std::string& key) const override {
+    return fmt::format("s3://{}/{}", config_.bucket, key);
+  }
+
+  Result<void> write_object(const std::string& key, std::string_view content) override {
+    RETURN_IF_ERROR(send_request("PUT", key, content));
+    return {};
+  }
+
+  Result<std::string> replace_object(const std::string& key, std::string_view content,
+                                     const std::string& expected_version) override {
+    const Result<Response> response = send_request(
+        "PUT", key, content,
+        expected_version.empty() ? "If-None-Match: *" : "If-Match: " + expected_version);
+    RETURN_IF_ERROR(response);
+    return response->etag;
+  }
+
+  Result<std::string> read_version(const std::string& key) override {
+    const Result<Response> response = send_request("HEAD", key);
+    RETURN_IF_ERROR(response);
+    return response->status_code == 200 ? response->etag : "";
+  }
+
+  Result<std::optional<int64_t>> read_size_bytes(const std::string& key) override {
+    const Result<Response> response = send_request("HEAD", key);
+    RETURN_IF_ERROR(response);
+    return response->status_code == 200 ? std::optional(response->content_length) : std::nullopt;
+  }
+
+  Result<std::optional<std::string>> read_small_object(const std::string& key) override {
+    const Result<Response> response = send_request("GET", key);
+    RETURN_IF_ERROR(response);
+    return response->status_code == 200 ? std::optional(response->body) : std::nullopt;
+  }
+
+ private:
+  using Handle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+  using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+  static size_t append_body(char* bytes, size_t /*element_size*/, size_t size_bytes,
+                            void* context) {
+    std::string& body = *static_cast<std::string*>(context);
+    return body.append(bytes, size_bytes).size() <= kMaxSmallObjectSizeBytes ? size_bytes : 0;
+  }
+
+  static int check_stop_flag(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+    return *static_cast<std::atomic<bool>*>(context) ? 1 : 0;
+  }
+
+  // A handle keeps its connection.
+  Handle take_handle() {
+    const std::scoped_lock lock(mutex_);
+    if (idle_handles_.empty()) return {curl_.easy_init(), curl_.easy_cleanup};
+    Handle handle = std::move(idle_handles_.back());
+    idle_handles_.pop_back();
+    return handle;
+  }
+
+  void return_handle(Handle handle) {
+    curl_.easy_reset(handle.get());
+    const std::scoped_lock lock(mutex_);
+    idle_handles_.push_back(std::move(handle));
+  }
+
+  // libcurl 7.88 signs the path as it is given, so it must have the canonical form.
+  std::string format_request_url(CURL* handle, const std::string& key) const {
+    const std::unique_ptr<char, decltype(&curl_free)> escaped(
+        curl_.easy_escape(handle, key.c_str(), static_cast<int>(key.size())), curl_.free);
+    return fmt::format("{}/{}/{}", config_.endpoint, config_.bucket,
+                       boost::replace_all_copy(std::string(escaped.get()), "%2F", "/"));
+  }
+
+  HeaderList make_headers(bool is_upload, std::string_view content,
+                          const std::string& condition) const {
+    std::vector<std::string> lines{"x-amz-content-sha256: " + format_hex(compute_digest(content))};
+    if (is_upload) {
+      // Some servers do not compare the body with its SHA-256 digest.
+      lines.push_back("Content-MD5: " + encode_md5(content));
+      lines.emplace_back("Content-Type: application/octet-stream");
+    }
+    if (!condition.empty()) lines.push_back(condition);
+    curl_slist* headers = nullptr;
+    for (const std::string& line : lines) headers = curl_.slist_append(headers, line.c_str());
+    return {headers, curl_.slist_free_all};
+  }
+
+  void set_connection_options(CURL* handle) const {
+    curl_.easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_.easy_setopt(handle, CURLOPT_PROXY, "");
+    curl_.easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    curl_.easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_.easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutS);
+    curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kSilenceTimeoutS);
+    curl_.easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferSizeBytes);
+    curl_.easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+    curl_.easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop_flag);
+    curl_.easy_setopt(handle, CURLOPT_XFERINFODATA, stop_flag_.get());
+    curl_.easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + config_.region + ":s3").c_str());
+    curl_.easy_setopt(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
+    curl_.easy_setopt(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
+    if (!config_.ca_file.empty())
+      curl_.easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
+  }
+
+  // The response has the status 200 or, unless the method is PUT, 404.
+  Result<Response> send_request(const std::string& method, const std::string& key,
+                                std::string_view content = "", const std::string& condition = "") {
+    const bool is_upload = method == "PUT";
+    const HeaderList headers = make_headers(is_upload, content, condition);
+    Handle owned_handle = take_handle();
+    CURL* handle = owned_handle.get();
+    Response response;
+    set_connection_options(handle);
+    curl_.easy_setopt(handle, CURLOPT_URL, format_request_url(handle, key).c_str());
+    curl_.easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+    curl_.easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method.c_str());
+    if (method == "HEAD") curl_.easy_setopt(handle, CURLOPT_NOBODY, 1L);
+    if (is_upload) {
+      curl_.easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t(content.size()));
+      curl_.easy_setopt(handle, CURLOPT_POSTFIELDS, std::span(content).data());
+    }
+    curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
+    curl_.easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+    const CURLcode code = curl_.easy_perform(handle);
+    curl_.easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status_code);
+    curl_.easy_getinfo(handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &response.content_length);
+    if (curl_header* etag = nullptr;
+        curl_.easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK)
+      response.etag = etag->value;
+    return_handle(std::move(owned_handle));
+
+    const std::string request = fmt::format("{} {} at {}", method, get_url(key), config_.endpoint);
+    if (code != CURLE_OK)
+      return make_error(ErrorCode::kUnavailable, "{}: {}", request, curl_.easy_strerror(code));
+    const long status = response.status_code;
+    if (status == 200 && response.etag.empty())
+      return make_error(ErrorCode::kUnavailable, "{}: the response has no ETag", request);
+    if (status == 200 || (status == 404 && !is_upload)) return response;
+    const std::string error_code = extract_error_code(response.body);
+    const bool is_conflict = status == 409 || status == 412 || error_code == " NoSuchKey";
+    return make_error(is_conflict ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+                      "{}: HTTP status {}{}", request, status, error_code);
+  }
+
+  const CurlLibrary curl_;
+  const StoreConfig config_;
+  const StopFlag stop_flag_;
+  std::mutex mutex_;
+  std::vector<Handle> idle_handles_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> open_bucket_store(StoreConfig config, StopFlag stop_flag) {
+  const Result<CurlLibrary>& curl = load_curl_library();
+  RETURN_IF_ERROR(curl);
+  return {std::make_shared<BucketStore>(*curl, std::move(config), std::move(stop_flag))};
+}
+
+}  // namespace parareal

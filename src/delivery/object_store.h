@@ -1,0 +1,50 @@
+// A directory or a bucket, as a map from keys to objects that are replaced atomically.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "delivery/store_config.h"
+
+namespace parareal {
+
+// Set to end the requests in progress.
+using StopFlag = std::shared_ptr<std::atomic<bool>>;
+
+// Keys are relative paths without "." or "..". Every function blocks and is thread-safe. An object
+// is durable once any function has reported that it exists.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // A path or an s3:// URL, for readers.
+  virtual std::string get_url(const std::string& key) const = 0;
+
+  // Only for a key whose writers all have the same content.
+  virtual Result<void> write_object(const std::string& key, std::string_view content) = 0;
+  // Compare-and-swap, however long the caller is paused. Returns the new version. Fails with
+  // kConflict unless the object has `expected_version`, and possibly during a concurrent write.
+  virtual Result<std::string> replace_object(const std::string& key, std::string_view content,
+                                             const std::string& expected_version) = 0;
+
+  // Changes with the content. Empty if the object is absent.
+  virtual Result<std::string> read_version(const std::string& key) = 0;
+  // Both give std::nullopt if the object is absent.
+  virtual Result<std::optional<int64_t>> read_size_bytes(const std::string& key) = 0;
+  virtual Result<std::optional<std::string>> read_small_object(const std::string& key) = 0;
+
+ protected:
+  static constexpr size_t kMaxSmallObjectSizeBytes = size_t{64} << 10;
+};
+
+std::string compute_md5(std::string_view content);
+// An object with this version has `content`. The converse is false for some encrypted buckets.
+std::string compute_content_version(std::string_view content);
+
+// `directory` is never created, so that a file system that is not mounted counts as an outage.
+std::shared_ptr<ObjectStore> open_directory_store(std::filesystem::path directory);
+// Sends no request. Fails if libcurl is not installed.
+Result<std::shared_ptr<ObjectStore>> open_bucket_store(StoreConfig config, StopFlag stop_flag);
+
+}  // namespace parareal

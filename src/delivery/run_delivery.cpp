@@ -1,0 +1,139 @@
+#include "delivery/run_delivery.h"
+
+#include <ranges>
+
+#include "job/delivery_target.h"
+#include "result/job_result.h"
+
+namespace parareal {
+namespace {
+
+// Another cluster gives the same ID to a run with the same request ID.
+std::string format_claim(const pb::RunStatus& run) {
+  return format_json({{"run_id", run.run_id()},
+                      {"submitted_at_ms", run.submitted_at_ms()},
+                      {"problem_sha256", format_hex(run.problem_digest())}});
+}
+
+}  // namespace
+
+RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus& run,
+                         bool keeps_partial_mean)
+    : store_(std::move(store)),
+      run_id_(run.run_id()),
+      job_(run.job()),
+      key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_)),
+      claim_(format_claim(run)),
+      keeps_partial_mean_(keeps_partial_mean) {}
+
+bool RunDelivery::has_definition(const pb::RunStatus& run) const {
+  return format_claim(run) == claim_;
+}
+
+Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array) {
+  if (run.slices().empty()) return {};
+  RETURN_IF_ERROR(claim_data_sets());
+  std::vector<pb::Certificate> certificates(run.slices_size());
+  std::ranges::transform(run.slices(), certificates.begin(), &pb::SavedSlice::certificate);
+  int64_t size_bytes = 0;
+  // The first data set is labelled complete only after the second.
+  for (SeriesDelivery& delivery : std::views::reverse(series_)) {
+    if (run.state() != pb::RUN_STATE_RUNNING) delivery.data_set->require_confirmation();
+    const Result<void> outcome =
+        publish_series(delivery, certificates, run.state() != pb::RUN_STATE_COMPLETE, read_array);
+    if (!outcome && outcome.error().code == ErrorCode::kNotFound) series_.clear();
+    RETURN_IF_ERROR(outcome);
+    size_bytes += delivery.data_set->get_size_bytes();
+  }
+  progress_.set_url(store_->get_url(key_));
+  progress_.set_slice_count(run.slices_size());
+  progress_.set_size_bytes(size_bytes);
+  return {};
+}
+
+Result<void> RunDelivery::claim_data_sets() {
+  const std::string claim_key = key_ + "/.parareal";
+  const Result<std::optional<std::string>> stored_claim = store_->read_small_object(claim_key);
+  RETURN_IF_ERROR(stored_claim);
+  const bool is_claimed = stored_claim->has_value();
+  if (is_claimed && *stored_claim != claim_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} belongs to another run with the same name and request ID; move it, or "
+                      "submit the job with a new request ID",
+                      store_->get_url(key_));
+  }
+  if (is_claimed && !series_.empty()) return {};
+  series_.clear();
+  const std::vector<ResultSeries> series_list = list_default_series(job_.problem());
+  const std::array<std::string, 2> keys{key_, get_second_path(key_)};
+  if (!is_claimed) {
+    for (const std::string& key : std::span(keys).first(series_list.size())) {
+      const Result<std::string> version = store_->read_version(key + "/.zgroup");
+      RETURN_IF_ERROR(version);
+      if (version->empty()) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has a data set, but {} is absent; move that data set",
+                        store_->get_url(key), store_->get_url(claim_key));
+    }
+    RETURN_IF_ERROR(store_->replace_object(claim_key, claim_, ""));
+  }
+  RETURN_IF_ERROR(check_conditional_writes(claim_key));
+  for (const ResultSeries series : series_list) {
+    series_.push_back(
+        {series, RecordReader(job_.problem(), series, keeps_partial_mean_),
+         std::make_shared<StoredDataSet>(store_, keys.at(series_.size()), is_claimed)});
+  }
+  return {};
+}
+
+Result<void> RunDelivery::check_conditional_writes(const std::string& claim_key) {
+  for (const std::string& wrong_version : {std::string(), compute_content_version("")}) {
+    const Result<std::string> outcome = store_->replace_object(claim_key, claim_, wrong_version);
+    if (outcome) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the server of {} ignores If-Match or If-None-Match in a PUT; delivery needs both",
+          store_->get_url(""));
+    }
+    if (outcome.error().code != ErrorCode::kConflict) return outcome.error();
+  }
+  return {};
+}
+
+// The writer holds the model's fields, each as large as a state, so it lasts for one call only.
+Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
+                                         std::span<const pb::Certificate> certificates,
+                                         bool is_partial, const ArrayReader& read_array) const {
+  if (!job_.has_model_description())
+    return make_error(ErrorCode::kDataLoss, "run_id={} has no description of its model", run_id_);
+  Result<ModelDescription> model = decode_model_description(job_.model_description(), read_array,
+                                                            /*includes_initial_state=*/false);
+  RETURN_IF_ERROR(model);
+  Result<ResultDescription> description = describe_result(
+      job_, run_id_, delivery.series, std::move(model->fields), model->step_duration_s);
+  RETURN_IF_ERROR(description);
+  description->is_partial = is_partial;
+  const auto created_writer =
+      ResultWriter::create(create_zarr_file(delivery.data_set), *std::move(description));
+  RETURN_IF_ERROR(created_writer);
+  ResultWriter& writer = **created_writer;
+
+  std::vector<PreparedRecord>& records = delivery.stored_records;
+  const size_t stored_count = records.size();
+  for (const PreparedRecord& record : records) RETURN_IF_ERROR(writer.append_stored_record(record));
+  const auto append_record = [&](OutputRecord source) {
+    const PreparedRecord record = writer.prepare_record(std::move(source));
+    records.push_back({record.summary, {}, record.integrals});
+    return writer.append_record(record);
+  };
+  Result<void> outcome = delivery.reader.read_records(
+      certificates, records.empty() ? -1 : records.back().summary.period.end_step_index, read_array,
+      append_record);
+  if (outcome) outcome = writer.finish(certify_slices(job_, certificates, job_.problem()));
+  // The chunks of the later records may not have been written.
+  if (!outcome)
+    records.resize(std::max(stored_count, delivery.data_set->get_stored_record_count()));
+  return outcome;
+}
+
+}  // namespace parareal

@@ -1,0 +1,56 @@
+// Brings a store up to date with one run; see docs/internals/delivery.md.
+#pragma once
+
+#include <list>
+
+#include "delivery/record_reader.h"
+#include "delivery/stored_data_set.h"
+#include "protocol/client.pb.h"
+
+namespace parareal {
+
+class RunDelivery {
+ public:
+  // `run` has its job and is not queued. `keeps_partial_mean` is as in RecordReader.
+  RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus& run,
+              bool keeps_partial_mean);
+  RunDelivery(const RunDelivery&) = delete;
+  RunDelivery& operator=(const RunDelivery&) = delete;
+
+  // Whether `run` has the definition with which this was created.
+  bool has_definition(const pb::RunStatus& run) const;
+
+  // Publishes the slices of `run`, which must have been read after the previous call. If the run
+  // has ended, success means that the store has confirmed every object. Blocks.
+  Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array);
+
+  // Of the last successful publish_slices.
+  const pb::DeliveryProgress& get_progress() const { return progress_; }
+
+ private:
+  struct SeriesDelivery {
+    ResultSeries series;
+    RecordReader reader;
+    std::shared_ptr<StoredDataSet> data_set;
+    std::vector<PreparedRecord> stored_records{};  // Without their values.
+  };
+
+  // Checks or writes the object that reserves the data sets' names, and starts anew if it is
+  // absent.
+  Result<void> claim_data_sets();
+  Result<void> check_conditional_writes(const std::string& claim_key);
+  Result<void> publish_series(SeriesDelivery& delivery,
+                              std::span<const pb::Certificate> certificates, bool is_partial,
+                              const ArrayReader& read_array) const;
+
+  const std::shared_ptr<ObjectStore> store_;
+  const std::string run_id_;
+  const pb::Job job_;
+  const std::string key_;  // Of the first series.
+  const std::string claim_;
+  const bool keeps_partial_mean_;
+  std::list<SeriesDelivery> series_;
+  pb::DeliveryProgress progress_;
+};
+
+}  // namespace parareal
