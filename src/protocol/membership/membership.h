@@ -81,6 +81,8 @@ class Membership {
 
   // Changes whenever any of the answers below may have changed.
   uint64_t get_view_version() const { return view_version_; }
+  // Of any node's entry.
+  Instant get_last_change_time() const { return last_change_time_; }
   // Likewise, for the answers about storage nodes.
   uint64_t get_roster_view_version() const { return roster_view_version_; }
   bool is_alive(const std::string& name) const;
@@ -164,6 +166,7 @@ class Membership {
   std::unordered_map<std::string, Suspicion> suspicions_;
   std::unordered_map<std::string, std::string> names_by_address_;
   uint64_t view_version_ = 1;
+  Instant last_change_time_ = kDistantPast;
   uint64_t roster_view_version_ = 1;
   uint64_t forgotten_node_count_ = 0;
   // Caches get_compute_nodes, with the view version.

@@ -231,7 +231,7 @@ BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange&
                            RunDirectory& runs, Scheduler& scheduler)
     : context_(context), blobs_(blobs), exchange_(exchange), runs_(runs), scheduler_(scheduler) {
   context.messenger.set_run_handler(pb::Envelope::kCopyRequest,
-                                    std::bind_front(&BlobRestorer::handle_copy_request, this));
+                                    std::bind_front(&CopyQueue::add_request, &queue_));
   context.messenger.set_run_handler(
       pb::Envelope::kSubmissionAbort, [this](const pb::Envelope& message) {
         abort_times_[{message.run_id(), message.submission_abort().submission_id()}] =
@@ -291,6 +291,7 @@ void BlobRestorer::make_copy(const std::string& run_id, const pb::CopyRequest& r
 }
 
 void BlobRestorer::handle_tick() {
+  queue_.serve_requests();
   for (const auto& [key, attempt] : attempts_) attempt->advance();
   std::erase_if(attempts_, [](const auto& entry) { return entry.second->has_ended(); });
   release_aborted_pins();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/scheduling/scheduler.h"
+#include "protocol/slices/copy_queue.h"
 
 namespace parareal {
 
@@ -39,6 +40,7 @@ class BlobRestorer {
   BlobExchange& exchange_;
   RunDirectory& runs_;
   Scheduler& scheduler_;
+  CopyQueue queue_{context_, blobs_, std::bind_front(&BlobRestorer::handle_copy_request, this)};
   std::map<std::pair<std::string, Digest>, std::unique_ptr<Attempt>> attempts_;
   std::map<std::pair<std::string, uint64_t>, Instant> abort_times_;  // By run and submission ID.
 };

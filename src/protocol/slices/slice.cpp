@@ -1,10 +1,12 @@
 #include "protocol/slices/slice.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/core/failure.h"
 #include "protocol/slices/checkpoint.h"
 #include "protocol/slices/repeated_sample.h"
+#include "protocol/slices/save_limits.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -15,11 +17,8 @@ constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
 // A former owner keeps the slice this long, so that the new one can fetch its blobs.
 constexpr Intervals kHandoverTime{10};
-// The most accepted slices of a run that exist on compute nodes alone: this many bytes of states,
-// within the two counts.
-constexpr int64_t kMaxBacklogBytes = int64_t{2} << 30;
-constexpr int64_t kMinBacklogSliceCount = 8;
-constexpr int64_t kMaxBacklogSliceCount = 256;
+// The time that a former owner may need to learn of a join or a departure, and to send its results.
+constexpr Intervals kBackupDelay{1};
 
 bool is_replay(const pb::Envelope& message) {
   return message.slice_pull().is_replay() || message.blob_request().is_replay() ||
@@ -110,7 +109,12 @@ void Slice::handle_tick() {
   renew_former_owners();
   if (context_.work_deadline && !has_handed_over()) handover_.send_blobs(list_handover_blobs());
   const bool awaits_progress = computation_->get_output().certificate || is_beyond_backlog();
-  run_->poll_progress(awaits_progress ? kAcceptedPollPeriod : kPollPeriod);
+  // A long backlog must not flood the holders that it waits for.
+  const double window_count =
+      1.0 * count_unsaved_predecessors() / get_save_window_slice_count(run_->get_problem());
+  run_->poll_progress(!awaits_progress    ? kPollPeriod
+                      : window_count >= 1 ? Intervals{std::floor(window_count)}
+                                          : kAcceptedPollPeriod);
 }
 
 bool Slice::has_handed_over() const {
@@ -171,9 +175,7 @@ void Slice::advance() {
   if (is_owner || owner_name.empty() || computation_->has_tasks()) {
     owned_at_ = context_.runtime.get_time();
   }
-  if (is_owner && !std::exchange(has_been_owner_, true) && run_->is_substitute(slice_index_)) {
-    ++context_.statistics.takeover_total;
-  }
+  if (is_owner && !std::exchange(has_been_owner_, true)) begin_ownership();
   if (const std::optional<TaskOutcome> outcome = computation_->take_repeated_failure();
       outcome && !context_.work_deadline) {
     supervisor_.handle_repeated_failure(*outcome);
@@ -189,7 +191,9 @@ void Slice::advance() {
   // An undemanded saved slice neither computes nor has its predecessors replayed.
   const bool is_needed = !is_saved() || is_demanded();
   if (is_owner && is_needed) predecessor_link_.restore_inputs();
-  computation_->begin_pass(is_owner && has_job && is_needed && !is_beyond_backlog(), is_repair);
+  const bool must_wait =
+      is_beyond_backlog() || !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
+  computation_->begin_pass(is_owner && has_job && is_needed && !must_wait, is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
@@ -212,6 +216,14 @@ void Slice::advance() {
     context_.runtime.get_environment().prepare_model(run_->get_job());
   }
   if (output.failure) advance_call_.request();
+}
+
+void Slice::begin_ownership() {
+  context_.statistics.takeover_total += run_->is_substitute(slice_index_);
+  if (!is_compute_node(context_.membership.get_self())) return;
+  moved_at_ = context_.membership.get_last_change_time();
+  if (!context_.runtime.has_elapsed(moved_at_, kBackupDelay))
+    context_.messenger.start_timer(kBackupDelay, advance_call_.make_requester());
 }
 
 bool Slice::is_obsolete() const {
@@ -267,12 +279,14 @@ bool Slice::lacks_disk_space() const {
   });
 }
 
+int Slice::count_unsaved_predecessors() const {
+  return is_compute_node(context_.membership.get_self()) && log_.has_final_input() && !is_saved()
+             ? slice_index_ - run_->get_progress().saved_count()
+             : 0;
+}
+
 bool Slice::is_beyond_backlog() const {
-  const int64_t max_count =
-      std::clamp(kMaxBacklogBytes / std::max<int64_t>(run_->get_problem().state_size_bytes(), 1),
-                 kMinBacklogSliceCount, kMaxBacklogSliceCount);
-  return is_compute_node(context_.membership.get_self()) && log_.has_final_input() && !is_saved() &&
-         slice_index_ >= run_->get_progress().saved_count() + max_count;
+  return count_unsaved_predecessors() >= get_backlog_slice_count(run_->get_problem());
 }
 
 void Slice::detect_stall() {
@@ -372,7 +386,9 @@ void Slice::save() {
   for (const BlobRole role : list_blob_roles(*accepted_slice_)) {
     has_blobs &= computation_->require_blob(get_blob(*accepted_slice_, role).digest());
   }
-  if (!has_blobs) return;
+  if (!has_blobs ||
+      count_unsaved_predecessors() >= get_save_window_slice_count(run_->get_problem()))
+    return;
   if (!replicator_) {
     // With an older log, a restarted node would solve the saved slice again.
     store_log();

@@ -48,6 +48,7 @@ class Slice {
   void record_demand(const pb::Envelope& message);
   void handle_prompt();
   void advance();
+  void begin_ownership();
   // Whether the slice must run to its end, instead of only supplying blobs that its log names.
   bool needs_all_tasks() const;
   bool is_obsolete() const;
@@ -63,8 +64,8 @@ class Slice {
   bool should_await_placed_node() const;
   // Whether this node lacks the disk space for a blob that it needs to solve or to save the slice.
   bool lacks_disk_space() const;
-  // Whether this is a compute node, and too many of the accepted slices before this one are
-  // unsaved.
+  // 0 unless this is a compute node, and all earlier slices have accepted.
+  int count_unsaved_predecessors() const;
   bool is_beyond_backlog() const;
   void detect_stall();
   void renew_former_owners();
@@ -103,6 +104,8 @@ class Slice {
   bool has_been_owner_ = false;
   // When the slice last belonged here or had a task here.
   Instant owned_at_;
+  // On a compute node: the latest time at which the slice can have left a former owner.
+  Instant moved_at_ = kDistantPast;
   // Until the record has been read, or the predecessor has ruled it out.
   bool may_be_saved_elsewhere_ = true;
   // The latest demands: for something lost that is awaited, for a repair, and for either of them

@@ -199,6 +199,7 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
     request.clear_start_state();
     request.set_may_replay(false);
     request.add_source_names(context_.runtime.get_name());
+    request.set_accepts_progress(is_compute_node(membership.get_self()));
   }
   // Each candidate gets twice as many attempts as the one before, so that a slow transfer
   // finishes somewhere, and a broken node is passed over.
@@ -271,6 +272,7 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
   const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     change_call_.request();
+    if (reply && reply->copy_result().is_in_progress()) return;
     const bool is_stored = reply && reply->copy_result().is_stored();
     const bool lacks_space = reply && reply->copy_result().lacks_space();
     progress.failure_count += !is_stored && !lacks_space;

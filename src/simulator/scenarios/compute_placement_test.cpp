@@ -143,6 +143,40 @@ TEST(ComputePlacementTest, ChainRunsAheadOfUnreachableStorageUpToTheBacklogLimit
   expect_storage_copies(scenario, scenario.wait_until_complete());
 }
 
+TEST(ComputePlacementTest, SaturatedStorageNodesGetEachStateTwice) {
+  constexpr int kRunCount = 12;
+  constexpr int kRunSliceCount = 24;
+  FleetScenario scenario({});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.add_compute_nodes(24);
+  cluster.wait_until_formed();
+  cluster.get_network().set_conditions(
+      {.blob_byte_duration_s = 1.0 / scenario.get_job().problem().state_size_bytes()});
+  std::vector<std::string> run_ids;
+  for (int index = 0; index < kRunCount; ++index) {
+    const pb::Problem& problem =
+        scenario.add_problem({.step_count = int64_t{kRunSliceCount} * (1000 + index),
+                              .slice_count = kRunSliceCount,
+                              .tolerance = 0});
+    const auto request = make_submit_request(std::to_string(index), make_job(problem, 1s));
+    run_ids.push_back(cluster.execute_request(request).run().run_id());
+  }
+  std::set<Digest> digests;
+  size_t copy_count = 0;
+  for (const std::string& run_id : run_ids) {
+    const pb::RunStatus status = cluster.wait_for_outcome(run_id, 1h).run();
+    ASSERT_EQ(status.slices_size(), kRunSliceCount);
+    for (const pb::SavedSlice& slice : status.slices()) {
+      const Digest& digest = slice.certificate().output().digest();
+      if (!digests.insert(digest).second) continue;
+      for (int index = 0; index < kStorageNodeCount; ++index)
+        copy_count += scenario.get_node(index).get_disk().is_pinned(digest);
+    }
+  }
+  EXPECT_EQ(digests.size(), kRunCount * kRunSliceCount);
+  EXPECT_EQ(copy_count, 2 * digests.size());
+}
+
 TEST(ComputePlacementTest, ComputeNodeRecomputesALostOutputOfACompleteRun) {
   FleetScenario scenario(make_sequential_options(4, 2s));
   SimulatedNode& first_node = *scenario.add_compute_nodes(1).front();
