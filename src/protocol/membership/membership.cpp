@@ -572,6 +572,7 @@ void Membership::store(const pb::Member& member, bool is_rumor) {
   if (known && known->process().address() != member.process().address()) unindex_address(*known);
   if (!(is_compute ? compute_table_ : table_).put(member.name(), member, is_rumor)) return;
   advance_view_version(!is_compute);
+  last_change_time_ = runtime_.get_time();
   index_address(member);
   roster_hash_ ^= hash_change;
   if (hash_change != 0 && roster_listener_) roster_listener_();

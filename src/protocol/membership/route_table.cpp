@@ -67,11 +67,11 @@ void RouteTable::suggest_relay(const std::string& relay_name) {
 void RouteTable::handle_tick() {
   search_count_ = std::ranges::count_if(
       peers_, [](const auto& entry) { return entry.second.search_round_count > 0; });
+  if (traffic_ == Traffic::kMessages && membership_.count_members() > kMaxFullMeshSize)
+    send_control_probe();
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     entry = maintain_peer(entry->first, entry->second) ? std::next(entry) : peers_.erase(entry);
   }
-  if (traffic_ == Traffic::kMessages && membership_.count_members() > kMaxFullMeshSize)
-    send_control_probe();
 }
 
 Duration RouteTable::get_timeout() const {
@@ -79,7 +79,7 @@ Duration RouteTable::get_timeout() const {
                                               get_probe_timeout(runtime_, traffic_));
 }
 
-// While any route is in doubt, the other direct links are probed in turn.
+// While any probe has been unanswered for a tick, the other direct links are probed in turn.
 void RouteTable::send_control_probe() {
   const Instant now = runtime_.get_time();
   const auto is_searching = [](const auto& entry) { return entry.second.search_round_count > 0; };

@@ -33,6 +33,8 @@ class BlobRestorer::Attempt {
       maker_.blobs_.expire_verification(request.digest());
     }
     const Instant now = runtime_.get_time();
+    if (request.accepts_progress() && !request.source_names().empty() && !first_source_)
+      first_source_ = {*request.source_names().rbegin(), now};
     waiters_.push_back(
         {.handler = std::move(handler),
          .requested_at = now,
@@ -71,7 +73,7 @@ class BlobRestorer::Attempt {
     if (runtime_.get_time() >= recomputation_deadline_) recomputation_.reset();
     if (has_ended()) return;
     if (maker_.context_.catalog.is_deleted(run_id_)) return end(false);
-    const FetchState state = fetch(request_.digest(), request_.source_names());
+    const FetchState state = fetch_requested_blob();
     if (state == FetchState::kPresent) return persist();
     has_solved_ = false;
     if (state == FetchState::kExhausted) regenerate();
@@ -92,6 +94,10 @@ class BlobRestorer::Attempt {
     bool must_solve;
     bool may_recompute;
     bool is_verification;  // The requester lists this node as having a copy.
+  };
+  struct Source {
+    std::string name;
+    Instant requested_at;
   };
   using WaiterPredicate = std::function<bool(const Waiter&)>;
 
@@ -119,6 +125,16 @@ class BlobRestorer::Attempt {
                    const google::protobuf::RepeatedPtrField<std::string>& source_names) {
     return maker_.exchange_.fetch(digest, {source_names.begin(), source_names.end()}, advance_call_,
                                   can_recompute(request_));
+  }
+
+  // On a saturated link, each further source would send the blob once more.
+  FetchState fetch_requested_blob() {
+    if (first_source_ && !runtime_.has_elapsed(first_source_->requested_at, kCopyTransferTimeout)) {
+      const FetchState state =
+          maker_.exchange_.fetch(request_.digest(), {first_source_->name}, advance_call_);
+      if (state != FetchState::kExhausted) return state;
+    }
+    return fetch(request_.digest(), request_.source_names());
   }
 
   bool is_repair() const { return runtime_.has_elapsed(awaited_at_, kRequestLifetime); }
@@ -218,6 +234,7 @@ class BlobRestorer::Attempt {
   std::shared_ptr<Run> run_;
   pb::CopyRequest request_;
   std::vector<Waiter> waiters_;
+  std::optional<Source> first_source_;  // The first compute node that has asked to save the blob.
   Instant awaited_at_ = kDistantPast;
   Instant recomputation_deadline_ = kDistantPast;
   TaskId task_id_ = 0;

@@ -9,8 +9,6 @@ namespace {
 constexpr int64_t kMaxActiveBytes = int64_t{64} << 20;
 constexpr int kMinActiveCount = 2;
 constexpr int kMaxActiveCount = 8;
-// A slower transfer no longer counts as active, and its callers time out and try other nodes.
-constexpr Intervals kTransferTimeout{30};
 constexpr Intervals kProgressReplyDelay{kCallTimeout.count / 2};
 
 }  // namespace
@@ -40,7 +38,7 @@ void CopyQueue::serve_requests() {
     }
     const bool is_pending =
         !is_present &&
-        !(transfer.started_at && runtime.has_elapsed(*transfer.started_at, kTransferTimeout));
+        !(transfer.started_at && runtime.has_elapsed(*transfer.started_at, kCopyTransferTimeout));
     if (transfer.started_at && is_pending) {
       active_bytes += transfer.size_bytes;
       ++active_count;

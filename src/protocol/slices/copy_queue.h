@@ -10,6 +10,9 @@
 
 namespace parareal {
 
+// A slower transfer no longer counts as active. It gets other sources, and its callers time out.
+inline constexpr Intervals kCopyTransferTimeout{60};
+
 class CopyQueue {
  public:
   // `handler` serves a request whose turn has come.
