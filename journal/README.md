@@ -36,6 +36,7 @@ open ones.
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [checkpoints](checkpoints.md) | What must be saved for a run to resume from a saved slice, and for how long? |
+| [compute-placement](compute-placement.md) | Who owns a slice while machines come and go, and what does a leaving one hand over? |
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [retention-by-uptime](retention-by-uptime.md) | How does a result expire without any trusted wall clock? |
 | [three-assumptions](three-assumptions.md) | Do rollbacks in two domains, raw clones and bit flips in memory really have no fix? |
