@@ -20,6 +20,7 @@ namespace {
 constexpr int kTimelineLength = 20;
 // Runs are polled and the busy share is sampled this often per fine solve of one slice.
 constexpr double kSamplesPerSolve = 2;
+constexpr double kMaxSampleIntervalS = 120;
 // The night fails if no run accepts a slice for this many fine solves plus heartbeat intervals.
 constexpr double kStallTimeout = 100;
 // In heartbeat intervals. The roster must have forgotten the compute nodes after it.
@@ -124,7 +125,7 @@ class Night {
       ++complete_count_;
       return;
     }
-    loop_.schedule(from_seconds(solve_s_ / kSamplesPerSolve), [this, index] {
+    loop_.schedule(from_seconds(sample_interval_s_), [this, index] {
       const pb::RunStatus& known = statuses_[index];
       cluster_.retry_request(make_get_request(known.run_id(), known.accepted_count()),
                              [this, index](const pb::ClientResponse& next) {
@@ -175,7 +176,7 @@ class Night {
       record_disk_usage();
       if (options_.progress_file) print_progress();
       forecast_samples_s_.push_back(predict_makespan_s());
-      loop_.run_for(from_seconds(solve_s_ / kSamplesPerSolve));
+      loop_.run_for(from_seconds(sample_interval_s_));
       loop_.require(get_elapsed_s() - progress_time_s_ < timeout_s,
                     "liveness: no slice was accepted since {:.0f} s", progress_time_s_);
     }
@@ -240,8 +241,8 @@ class Night {
       result_.forecast_timeline_s.push_back(forecast_samples_s_[index - stride]);
       result_.busy_share_timeline.push_back(
           (work_samples_s_[index] - work_samples_s_[index - stride]) /
-          (fleet_.integrate_capacity_s(index * solve_s_ / kSamplesPerSolve) -
-           fleet_.integrate_capacity_s((index - stride) * solve_s_ / kSamplesPerSolve)));
+          (fleet_.integrate_capacity_s(index * sample_interval_s_) -
+           fleet_.integrate_capacity_s((index - stride) * sample_interval_s_)));
     }
   }
 
@@ -267,6 +268,7 @@ class Night {
   const std::vector<pb::Job>& jobs_;
   double size_scale_;
   double solve_s_;
+  double sample_interval_s_ = std::min(solve_s_ / kSamplesPerSolve, kMaxSampleIntervalS);
   SimulatedCluster cluster_;
   EventLoop& loop_;
   NightFleet fleet_;
