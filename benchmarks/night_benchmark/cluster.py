@@ -7,8 +7,10 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from night_benchmark.client import Client, CommandError, Document
+from night_benchmark.delivery import configure_store, open_store
 from night_benchmark.fleet import Fleet
 from night_benchmark.timing import CapacityChange
 
@@ -22,6 +24,7 @@ class Cluster:
     solve_slot_count: int
     local_nodes: list[Document]  # As `cluster up` prints them; empty for an existing cluster.
     fleet: Fleet | None = None
+    store_server: Any = None  # With --deliver.
 
     def get_fleet(self) -> Fleet:
         assert self.fleet, "expected a local cluster"
@@ -96,7 +99,13 @@ def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Clust
 
     fleet = Fleet(options, directory)
     try:
-        yield start_compute_nodes(options, start_storage_nodes(options, directory, fleet))
+        with open_store(options, directory.with_name("store")) as server:
+            cluster = start_storage_nodes(options, directory, fleet)
+            if server:
+                Client(executable).call("cluster", "down", "--directory", directory)
+                configure_store(server, directory)
+                cluster = start_storage_nodes(options, directory, fleet)
+            yield start_compute_nodes(options, replace(cluster, store_server=server))
     finally:
         fleet.end_night()
         fleet.destroy_nodes(fleet.compute_machines)

@@ -187,6 +187,7 @@ class Fleet:
             "data-directory": self._directory / machine.name,
             "solve-slots": machine.slot_count,
             "cost-scale": machine.cost_scale,
+            "input-cache-mib": self._options.input_cache_mib,
             "disk-share": 1 / len(self.machines),
         }
         config = tomllib.loads((self._directory / "node-0" / "node.toml").read_text())

@@ -1,6 +1,7 @@
 """Runs the timed part, then the checks, and prints the report."""
 
 import argparse
+import contextlib
 import copy
 import json
 import signal
@@ -32,7 +33,9 @@ from night_benchmark.cluster import (
     start_storage_nodes,
 )
 from night_benchmark.counters import Counters, read_counters, record_counters, sum_counter_increases
+from night_benchmark.delivery import check_deliveries, time_unattended_night
 from night_benchmark.disturbances import Disturbances, disturb_night
+from night_benchmark.forcing import prepare_forcing
 from night_benchmark.jobs import write_job
 from night_benchmark.monitoring import (
     Sample,
@@ -73,6 +76,8 @@ def time_night(
     arrival_times_s: list[float],
     urgent_path: Path | None,
 ) -> tuple[TimedRuns, Disturbances | None]:
+    if options.deliver:
+        return time_unattended_night(cluster.client, cluster.store_server, job_paths), None
     if not (options.kill_fraction or options.pause_fraction or urgent_path):
         return time_arrivals(cluster.client, job_paths, arrival_times_s), None
     night_ended = threading.Event()
@@ -128,8 +133,10 @@ def measure_night(
     if cluster.fleet:
         cluster.fleet.start_night(work_time_s)
     with (
-        record_samples(cluster.client) as samples,
-        record_counters(cluster, steady_times_s) as readings,
+        contextlib.nullcontext(list[Sample]())
+        if options.deliver
+        else record_samples(cluster.client) as samples,
+        record_counters(cluster, [] if options.deliver else steady_times_s) as readings,
     ):
         night, disturbances = time_night(options, cluster, job_paths, arrival_times_s, urgent_path)
     if cluster.fleet:
@@ -153,6 +160,11 @@ def measure_night(
             steady_duration_s = extrapolate_counted_duration_s(totals, steady_totals)
             figures["counted_full_night"] = estimate_full_night(figures, steady_duration_s)
     figures["node_costs"] = summarize_node_costs(totals, final_counters)
+    if options.forcing:
+        figures["input_parts"] = {
+            "fetched_bytes": totals["input_fetched_bytes"],
+            "wait_count": round(totals["input_waits"]),
+        }
     urgent_run = disturbances.urgent_run if disturbances else None
     statuses = night.statuses + (urgent_run.statuses if urgent_run else [])
     figures["slot_time_s"] = divide_slot_time_s(
@@ -226,6 +238,7 @@ def check_report(options: argparse.Namespace, cluster: Cluster, directory: Path)
 
 def produce_report(options: argparse.Namespace, directory: Path) -> Document:
     with open_cluster(options, directory / "cluster") as cluster:
+        forcing = {} if options.check_only else prepare_forcing(options, cluster.client, directory)
         if options.check_report:
             return check_report(options, cluster, directory)
         if options.check_only:
@@ -246,7 +259,9 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
         else:
             print(f"checking {len(runs)} runs against the serial solve", file=sys.stderr)
             runs = check_runs(cluster.client, runs)
-    return make_report(figures, runs)
+        if options.deliver:
+            runs = check_deliveries(cluster.client, cluster.store_server, runs, statuses)
+    return make_report(figures | forcing, runs)
 
 
 def run_benchmark(arguments: list[str]) -> int:

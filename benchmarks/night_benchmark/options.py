@@ -106,6 +106,11 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
         default="/usr/share/ferret-vis/data",
         help="holds the real input; default: %(default)s",
     )
+    add(
+        "--forcing",
+        choices=["steady", "daily"],
+        help="generated files: daily currents with hourly surface forcing, or their first records",
+    )
     add("--schedule", choices=["throughput", "latency"], default="throughput")
     add("--step-cost-us", type=parse_positive_number, default=5000, help="default: %(default)s")
     add("--cost-mode", choices=["sleep", "spin"], default="sleep")
@@ -150,6 +155,7 @@ def add_fleet_options(parser: argparse.ArgumentParser) -> None:
         default=0,
         help="they join after the submission, within this fraction of the floor",
     )
+    add("--input-cache-mib", type=int, default=1024, help="default: %(default)s")
     add("--replace-fraction", type=parse_positive_number, default=0, help="within the floor")
     add("--notice-fraction", type=parse_share, default=0.5, help="of those; they get SIGTERM first")
     add("--notice-s", type=parse_positive_number, help="default: 30 heartbeat intervals")
@@ -201,6 +207,11 @@ def add_output_options(parser: argparse.ArgumentParser) -> None:
         metavar="I/N",
         help="submit nothing, and check every Nth run with the label, from the Ith on",
     )
+    add(
+        "--deliver",
+        action="store_true",
+        help="deliver to a local S3 server while no client is connected, and compare with `fetch`",
+    )
     add("--no-plan", action="store_true", help="do not ask `plan` for its prediction first")
     add(
         "--serial-duration-s",
@@ -236,8 +247,21 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
         options.kill_fraction or options.pause_fraction or options.speed_spread not in (None, 1)
     ):
         parser.error("--kill-fraction, --pause-fraction and --speed-spread exclude --config")
-    if options.case and options.night != "standard":
-        parser.error("--case requires --night standard")
+    if (options.case or options.forcing) and options.night != "standard":
+        parser.error("--case and --forcing require --night standard")
+    if options.deliver:
+        for key in (
+            "config",
+            "nights",
+            "check_report",
+            "urgent",
+            "kill_fraction",
+            "pause_fraction",
+        ):
+            if getattr(options, key):
+                parser.error(f"--deliver excludes --{key.replace('_', '-')}")
+        if options.night == "uneven":
+            parser.error("--deliver excludes --night uneven, whose late arrivals need a client")
     apply_night_defaults(options)
     check_fleet_options(parser, options)
     return options

@@ -8,6 +8,7 @@ import statistics
 from night_benchmark.client import Document, TimedRuns
 from night_benchmark.cluster import Cluster, get_speed_sum, list_capacity_changes
 from night_benchmark.disturbances import Disturbances
+from night_benchmark.forcing import format_forcing
 from night_benchmark.options import FULL_STEP_COUNT
 from night_benchmark.series import format_nights
 from night_benchmark.timing import compute_floor_s
@@ -20,7 +21,7 @@ SETTING_KEYS = (
     *("runs", "case", "grid", "steps", "slices", "tolerance", "schedule", "step_cost_us"),
     *("cost_mode", "first_seed", "owners", "model", "scheme", "speed_spread", "night"),
     *("no_zero_tolerance", "no_splitting", "max_gang_size", "no_tile_interface"),
-    *("label", "urgent"),
+    *("label", "urgent", "forcing"),
 )
 
 
@@ -200,6 +201,10 @@ def format_report(report: Document) -> str:
                 f"full night   {full_night['estimate_h']:.2f} h, extrapolated at the steady"
                 f" {full_night['steady_floor_ratio']:.3f} x floor of the {basis}"
             )
+    if equal_count := sum("is_delivery_equal" in run for run in report["runs"]):
+        lines.append(f"delivery     the bucket equals `fetch` for {equal_count} runs")
+    if "forcing" in report:
+        lines.append(format_forcing(report))
     if costs := report.get("node_costs"):
         lines.append(format_node_costs(costs))
     if times_s := report.get("slot_time_s"):

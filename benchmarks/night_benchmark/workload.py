@@ -6,6 +6,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from night_benchmark.delivery import STORE_NAME
+from night_benchmark.forcing import make_forcing_keys
 from night_benchmark.jobs import Job
 from night_benchmark.random_jobs import draw_jobs
 
@@ -49,13 +51,16 @@ def choose_cases(run_count: int) -> list[str]:
 
 def make_standard_job(options: argparse.Namespace, name: str, case_name: str, index: int) -> Job:
     case = CASES[case_name]
-    model = {
-        "grid": options.grid,
+    model: dict[str, object] = {
         "horizontal_diffusivity_m2_s": case.horizontal_diffusivity_m2_s,
-        "peak_current_m_s": case.peak_current_m_s,
         "weather": case.weather,
-        "seed": options.first_seed + index,
     }
+    seed = options.first_seed + index
+    if options.forcing:
+        restoring_time_days = random.Random(seed).uniform(8, 16)
+        model |= {"restoring_time_days": restoring_time_days} | make_forcing_keys(options)
+    else:
+        model |= {"grid": options.grid, "peak_current_m_s": case.peak_current_m_s, "seed": seed}
     return Job(f"{options.label}-{name}-{case_name}", options.steps, options.slices, model)
 
 
@@ -88,6 +93,8 @@ def make_night_jobs(options: argparse.Namespace, directory: Path) -> list[Job]:
     generator.shuffle(owners)
     for job, owner in zip(jobs, owners, strict=True):
         job.keys["owner"] = owner
+        if options.deliver:
+            job.keys["deliver_to"] = STORE_NAME
     if options.night == "uneven":
         spread_sizes_and_arrivals(jobs, generator)
     if options.night in ("mixed", "uneven", "native") and not options.no_zero_tolerance:

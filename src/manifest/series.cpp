@@ -13,24 +13,21 @@ namespace parareal {
 namespace {
 
 constexpr const char* kShapeKey = "record_shape";
-constexpr const char* kSummaryKey = "summary";
 constexpr size_t kMaxRecordRank = 3;
 // A task fetches whole parts, so they should be shorter than a slice.
 constexpr int64_t kMaxPartSizeBytes = int64_t{4} << 20;
 constexpr int64_t kMaxPartRecordCount = 64;
 
-template <typename Value>
-std::string encode_values(const std::vector<Value>& values) {
-  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(Value)};
+std::string encode_shape(const std::vector<int64_t>& shape) {
+  return {reinterpret_cast<const char*>(shape.data()), shape.size() * sizeof(int64_t)};
 }
 
-template <typename Value>
-std::vector<Value> decode_values(const ManifestAttributes& attributes, const char* key) {
-  const auto entry = attributes.find(key);
-  if (entry == attributes.end() || entry->second.size() < sizeof(Value)) return {};
-  std::vector<Value> values(entry->second.size() / sizeof(Value));
-  std::memcpy(values.data(), entry->second.data(), values.size() * sizeof(Value));
-  return values;
+std::vector<int64_t> decode_shape(const ManifestAttributes& attributes) {
+  const auto entry = attributes.find(kShapeKey);
+  if (entry == attributes.end() || entry->second.size() < sizeof(int64_t)) return {};
+  std::vector<int64_t> shape(entry->second.size() / sizeof(int64_t));
+  std::memcpy(shape.data(), entry->second.data(), shape.size() * sizeof(int64_t));
+  return shape;
 }
 
 int64_t compute_record_size_bytes(const InputSeries& series) {
@@ -72,12 +69,11 @@ std::vector<SizedDigest> InputSeries::list_blobs() const {
 }
 
 std::string encode_series(const InputSeries& series) {
-  Manifest manifest{.attributes = {{kShapeKey, encode_values(series.record_shape)}}};
+  Manifest manifest{.attributes = {{kShapeKey, encode_shape(series.record_shape)}}};
   for (const SeriesPart& part : series.parts) {
     ManifestEntry entry{.path = fmt::format("{:06}", manifest.entries.size()),
                         .size_bytes = part.record_count * compute_record_size_bytes(series)};
     for (const SizedDigest& blob : part.blobs) entry.chunk_digests.push_back(blob.digest);
-    if (!part.summary.empty()) entry.attributes[kSummaryKey] = encode_values(part.summary);
     manifest.entries.push_back(std::move(entry));
   }
   return encode_manifest(manifest);
@@ -86,11 +82,10 @@ std::string encode_series(const InputSeries& series) {
 Result<InputSeries> parse_series(std::string_view index) {
   const Result<Manifest> manifest = parse_manifest(index);
   RETURN_IF_ERROR(manifest);
-  InputSeries series{.record_shape = decode_values<int64_t>(manifest->attributes, kShapeKey)};
+  InputSeries series{.record_shape = decode_shape(manifest->attributes)};
   RETURN_IF_ERROR(validate_record_shape(series.record_shape));
   for (const ManifestEntry& entry : manifest->entries) {
-    SeriesPart part{.record_count = entry.size_bytes / compute_record_size_bytes(series),
-                    .summary = decode_values<double>(entry.attributes, kSummaryKey)};
+    SeriesPart part{.record_count = entry.size_bytes / compute_record_size_bytes(series)};
     for (size_t chunk_index = 0; chunk_index < entry.chunk_digests.size(); ++chunk_index)
       part.blobs.push_back(entry.get_chunk(chunk_index));
     if (part.record_count > 0) series.parts.push_back(std::move(part));
@@ -100,21 +95,6 @@ Result<InputSeries> parse_series(std::string_view index) {
                     "the manifest is no index of a series; expected only the attribute {}, and "
                     "files 000000, 000001 and so on of at least 1 whole record each",
                     kShapeKey);
-}
-
-SeriesSelection select_records(const InputSeries& series, int64_t first_record_index,
-                               int64_t end_record_index) {
-  SeriesSelection selection{{.record_shape = series.record_shape}};
-  for (int64_t record_index = 0; const SeriesPart& part : series.parts) {
-    if (record_index >= end_record_index) break;
-    record_index += part.record_count;
-    if (record_index <= first_record_index) {
-      selection.first_record_index = record_index;
-    } else {
-      selection.series.parts.push_back(part);
-    }
-  }
-  return selection;
 }
 
 SeriesEncoder::SeriesEncoder(std::vector<int64_t> record_shape, BlobWriter write_blob,

@@ -20,7 +20,7 @@ inline constexpr int64_t kMaxRecordSizeBytes = int64_t{128} << 20;
 struct SeriesPart {
   int64_t record_count = 0;
   std::vector<SizedDigest> blobs{};  // Its chunks: one, unless a record exceeds a chunk.
-  std::vector<double> summary{};     // Defined by the model.
+  std::vector<double> summary{};     // Defined by the model. The index omits it.
 
   bool operator==(const SeriesPart&) const = default;
 };
@@ -41,15 +41,6 @@ struct InputSeries {
 std::string encode_series(const InputSeries& series);
 // Decodes and validates an untrusted index. Fails with kInvalidArgument.
 Result<InputSeries> parse_series(std::string_view index);
-
-struct SeriesSelection {
-  InputSeries series;
-  int64_t first_record_index = 0;  // In the original series.
-};
-
-// Returns the parts that have any of the records [first_record_index, end_record_index).
-SeriesSelection select_records(const InputSeries& series, int64_t first_record_index,
-                               int64_t end_record_index);
 
 // Cuts a stream of records into parts. It buffers at most 4 MiB, or one record.
 class SeriesEncoder {

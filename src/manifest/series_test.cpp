@@ -42,15 +42,9 @@ TEST(SeriesTest, OverlappingSeriesShareTheirInnerParts) {
 TEST(SeriesTest, IndexRoundTripsWithRecordsOfSeveralChunks) {
   const InputSeries series = encode_records(0, 2, kManifestChunkSizeBytes / 8 + 1);
   EXPECT_EQ(series.list_blobs().size(), 4);
-  EXPECT_EQ(*parse_series(encode_series(series)), series);
-}
-
-TEST(SeriesTest, SelectionHasExactlyThePartsOfItsRecords) {
-  const InputSeries series = encode_records(0, 256);
-  const SeriesSelection selection = select_records(series, 64, 129);
-  EXPECT_EQ(selection.first_record_index, 64);
-  EXPECT_THAT(selection.series.parts, ElementsAre(series.parts[1], series.parts[2]));
-  EXPECT_THAT(select_records(series, 63, 64).series.parts, ElementsAre(series.parts[0]));
+  const InputSeries parsed_series = *parse_series(encode_series(series));
+  EXPECT_EQ(parsed_series.list_blobs(), series.list_blobs());
+  EXPECT_EQ(parsed_series.get_shape(), series.get_shape());
 }
 
 TEST(SeriesTest, IndexWithAPartialRecordOrAnInvalidShapeIsRefused) {

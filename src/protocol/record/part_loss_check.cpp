@@ -32,6 +32,15 @@ void PartLossCheck::handle_report(const std::string& run_id, const pb::RecordRep
   locate_blobs(context_, run_id, query, guard_.wrap(handle_locations));
 }
 
+std::string PartLossCheck::describe_wait() const {
+  for (const auto& [digest, denials] : denials_) {
+    if (context_.runtime.has_elapsed(denials.last_time, kQuorumTimeout)) continue;
+    return fmt::format("no node has the part sha256={} of {}; repeat the import of its data set",
+                       format_hex(digest), denials.input_name);
+  }
+  return "";
+}
+
 std::optional<pb::Failure> PartLossCheck::find_loss() const {
   const Runtime& runtime = context_.runtime;
   for (const auto& [digest, denials] : denials_) {

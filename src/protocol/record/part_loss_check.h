@@ -17,6 +17,8 @@ class PartLossCheck {
   // The failure "input_lost", if all storage nodes have denied a part for kInputLossTimeout, and
   // have just done so again.
   std::optional<pb::Failure> find_loss() const;
+  // The stall cause of a run that awaits a part without a copy, or the empty string.
+  std::string describe_wait() const;
 
  private:
   struct Denials {

@@ -30,6 +30,7 @@ class RecordReplica {
   bool is_caught_up() const { return sync_.is_caught_up(); }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
+  const PartLossCheck& get_part_losses() const { return part_losses_; }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
   const RecomputationReports& get_recomputations() const { return recomputations_; }
   // The latest report of the delivering node. It is neither stored nor replicated.

@@ -350,6 +350,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
       response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
       if (response.run().state() == pb::RUN_STATE_RUNNING) {
+        if (std::string cause = replica->get_part_losses().describe_wait(); !cause.empty())
+          response.mutable_run()->set_stall_cause(std::move(cause));
         response.mutable_run()->set_recomputing_slice_count(
             replica->get_recomputations().count_awaited_slices(*saved_count));
       }

@@ -66,6 +66,8 @@ class Run {
   // The blobs of the job, except parts, that its tasks on this node have needed so far. Needs
   // has_definition.
   std::vector<JobBlob> list_needed_blobs() const;
+  // While this holds, a failed or late task is no evidence against this node.
+  bool awaits_part() const { return !list_awaited_parts().empty(); }
   // The missing parts of inputs for which a worker on this node waits or has waited.
   std::vector<PartFetcher::AwaitedPart> list_awaited_parts() const {
     return parts_.list_awaited_parts(problem_digest_);

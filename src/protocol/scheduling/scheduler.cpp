@@ -221,7 +221,7 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
   if (task == tasks_.end()) return;
   context_.runtime.write_log(LogLevel::kWarning, "task failed: run_id={} slice_index={}: {}",
                              task->second.run->get_id(), task->second.task.slice_index(), message);
-  if (failure == TaskFailure::kWorkerDied) {
+  if (failure == TaskFailure::kWorkerDied && !task->second.run->awaits_part()) {
     const Run& run = *task->second.run;
     const bool has_succeeded =
         run.get_progress().fastest_solve_us() > 0 || run.get_progress().saved_count() > 0;
@@ -243,6 +243,7 @@ void Scheduler::handle_tick(Duration pause) {
     task.must_yield = may_be_hung(task) && 2 * active_time > now - task.started_at;
     task.has_yielded |= task.must_yield;
     if (!task.probe_end_time) continue;
+    task.is_probe_refuted |= task.run->awaits_part();
     const bool is_faulty = !task.is_probe_refuted && active_time > *task.probe_end_time;
     if (is_faulty || task.is_probe_refuted || context_.catalog.has_ended(task.run->get_id()))
       ended_probe_ids.push_back(task_id);

@@ -70,7 +70,7 @@ void SelfTester::end_test(const std::string& model_id, bool has_passed) {
   const Test test = tests_.extract(model_id).mapped();
   scheduler_.cancel(test.task_id);
   if (!test.is_suspicion) return context_.health.record_self_test(model_id, has_passed);
-  if (has_passed) return;
+  if (has_passed || test.run->awaits_part()) return;
   context_.health.record_model_fault(
       test.run->get_id(), model_id,
       "it kept a gang waiting, and then failed to solve slice_index=0 of that run");

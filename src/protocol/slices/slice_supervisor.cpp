@@ -30,6 +30,7 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     context_.health.decline_slice(decline);
   };
   if (outcome.failure == TaskFailure::kLocal) {
+    if (run_.awaits_part()) return publish_decline();
     context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
                                        outcome.message);
     return publish_decline();
