@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "common/parallel_loop.h"
 #include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/face_records.h"
 #include "ocean_heat/problem/input_fields.h"
@@ -25,8 +26,9 @@ Result<CurrentEncoder> CurrentEncoder::create(const PararealConfig& config) {
   return CurrentEncoder(*std::move(grid), *std::move(boundary));
 }
 
-Result<EncodedCurrents> CurrentEncoder::encode_record(
-    std::span<const double> eastward_velocity, std::span<const double> northward_velocity) const {
+Result<EncodedCurrents> CurrentEncoder::encode_record(std::span<const double> eastward_velocity,
+                                                      std::span<const double> northward_velocity,
+                                                      int thread_count) const {
   for (const auto& [name, values] : {std::pair("eastward_velocity", eastward_velocity),
                                      std::pair("northward_velocity", northward_velocity)}) {
     if (!values.empty() && std::ssize(values) != grid_.get_cell_count()) {
@@ -38,14 +40,14 @@ Result<EncodedCurrents> CurrentEncoder::encode_record(
   }
   FaceVelocities velocities =
       interpolate_currents(grid_, {eastward_velocity, northward_velocity, {}});
-  std::vector<double> potential;
-  potential.reserve(grid_.get_cell_count());
-  for (int level = 0; level < grid_.nz; ++level) {
+  std::vector<double> potential(grid_.get_cell_count());
+  RETURN_IF_ERROR(run_parallel_loop(grid_.nz, thread_count, [&](int level) -> Result<void> {
     const Result<std::vector<double>> values =
         compute_velocity_potential(grid_, boundary_, velocities, level);
     RETURN_IF_ERROR(values);
-    potential.insert(potential.end(), values->begin(), values->end());
-  }
+    std::ranges::copy(*values, potential.begin() + level * grid_.get_column_count());
+    return {};
+  }));
   const AdjustmentSize size = measure_adjustment(grid_, potential, velocities);
   subtract_potential_gradient(grid_, std::exchange(potential, {}), velocities);
   return EncodedCurrents{encode_face_velocities(grid_, velocities),

@@ -28,7 +28,8 @@ class CurrentEncoder {
   // Moves velocities from the cell centres to the faces, and removes their divergence. Each
   // component has the record's shape, or is empty if the job lacks it. Thread-safe.
   Result<EncodedCurrents> encode_record(std::span<const double> eastward_velocity,
-                                        std::span<const double> northward_velocity) const;
+                                        std::span<const double> northward_velocity,
+                                        int thread_count = 1) const;
 
  private:
   CurrentEncoder(Grid grid, OpenBoundary boundary);

@@ -7,12 +7,12 @@
 #include "ocean_heat/support/poisson_solver.h"
 
 #include <algorithm>
-#include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <utility>
 
-#include "ocean_heat/support/aligned_vector.h"
+#include "ocean_heat/support/field_arena.h"
 #include "ocean_heat/support/poisson_matrix.h"
 
 // No vector crosses a call: every function that has one is inlined into one with its instruction
@@ -24,7 +24,7 @@ namespace {
 
 constexpr int64_t kBandRowCount = 16;
 
-using FrontArray = AlignedVector<double>;  // 0 wherever the grid has no cell.
+using FrontArray = std::span<double>;  // 0 wherever the grid has no cell.
 
 struct FrontLayout {
   explicit FrontLayout(const PoissonProblem& problem)
@@ -52,14 +52,17 @@ struct FrontLayout {
     }
   }
 
-  FrontArray make_array(std::span<const double> values = {}) const {
-    FrontArray array(end_index + band_offset);
+  size_t count_values() const { return end_index + band_offset; }
+
+  FrontArray make_array(FieldArena& arena, std::span<const double> values = {}) const {
+    const FrontArray array(arena.allocate_values<double>(count_values()), count_values());
+    std::ranges::fill(array, 0.0);
     if (!values.empty())
       visit_cells([&](int64_t cell, int64_t index) { array[index] = values[cell]; });
     return array;
   }
 
-  double compute_dot_product(const FrontArray& first, const FrontArray& second) const {
+  double compute_dot_product(FrontArray first, FrontArray second) const {
     double sum = 0;
     visit_cells([&](int64_t, int64_t index) { sum += first[index] * second[index]; });
     return sum;
@@ -76,17 +79,20 @@ struct FrontLayout {
 struct Iteration {
   Iteration(const PoissonProblem& problem, const PoissonDiagonals& matrix)
       : layout(problem),
-        west(layout.make_array(problem.west_conductances)),
-        south(layout.make_array(problem.south_conductances)),
-        diagonal(layout.make_array(matrix.diagonal)),
-        inverse_pivots(layout.make_array(matrix.inverse_pivots)),
-        residual(layout.make_array(problem.sources)) {}
+        west(layout.make_array(arena, problem.west_conductances)),
+        south(layout.make_array(arena, problem.south_conductances)),
+        diagonal(layout.make_array(arena, matrix.diagonal)),
+        inverse_pivots(layout.make_array(arena, matrix.inverse_pivots)),
+        residual(layout.make_array(arena, problem.sources)) {}
+
+  static constexpr size_t kArrayCount = 8;
 
   const FrontLayout layout;
+  FieldArena arena{kArrayCount * layout.count_values() * sizeof(double)};
   FrontArray west, south, diagonal, inverse_pivots, residual;
-  FrontArray solution = layout.make_array();
-  FrontArray direction = layout.make_array();
-  FrontArray product = layout.make_array();  // A direction, or M^-1 residual.
+  FrontArray solution = layout.make_array(arena);
+  FrontArray direction = layout.make_array(arena);
+  FrontArray product = layout.make_array(arena);  // A direction, or M^-1 residual.
 };
 
 template <typename Vector, int... kLanes>
@@ -105,21 +111,17 @@ class Passes {
         direction_(get_vectors(state.direction)),
         product_(get_vectors(state.product)) {}
 
-  // residual -= step_length * product, and then product = (P + L)^-1 residual. Returns whether no
-  // residual exceeds `tolerance`.
-  [[gnu::always_inline]] bool solve_lower_triangle(double step_length, double tolerance) const {
-    auto is_small = Vector{} == 0;
+  // residual -= step_length * product, and then product = (P + L)^-1 residual.
+  [[gnu::always_inline]] void solve_lower_triangle(double step_length) const {
     for (int64_t front = begin_; front < end_; front += kVectorCount) {
 #pragma GCC unroll 8
       for (int64_t part = 0; part < kVectorCount; ++part) {
         const int64_t index = front + part;
         const Vector residual = residual_[index] -= step_length * product_[index];
-        is_small = (residual < 0 ? -residual : residual) <= tolerance ? is_small : 0;
         product_[index] =
             inverse_pivots_[index] * (residual + sum_lower_terms(product_, index, part));
       }
     }
-    return (is_small[kLanes] && ...);
   }
 
   // product = (P + L^T)^-1 P product.
@@ -157,7 +159,7 @@ class Passes {
   static constexpr int64_t kLaneCount = sizeof...(kLanes);
   static constexpr int64_t kVectorCount = kBandRowCount / kLaneCount;  // The parts of a front.
 
-  static Vector* get_vectors(FrontArray& array) { return reinterpret_cast<Vector*>(array.data()); }
+  static Vector* get_vectors(FrontArray array) { return reinterpret_cast<Vector*>(array.data()); }
 
   [[gnu::always_inline]] Vector sum_lower_terms(const Vector* values, int64_t index,
                                                 int64_t part) const {
@@ -191,10 +193,12 @@ template <typename Vector, int... kLanes>
   const Passes<Vector, kLanes...> passes(state);
   const FrontLayout& layout = state.layout;
   const int64_t max_iteration_count = 100 + 10 * layout.row_count * layout.column_count;
+  const auto is_small = [&](double value) { return std::abs(value) <= residual_tolerance; };
   double previous_norm = 1;
   double step_length = 0;
   for (int64_t iteration = 0; iteration < max_iteration_count; ++iteration) {
-    if (passes.solve_lower_triangle(step_length, residual_tolerance)) {
+    passes.solve_lower_triangle(step_length);
+    if (std::ranges::all_of(state.residual.subspan(layout.get_begin_index()), is_small)) {
       passes.advance_direction(step_length, /*direction_weight=*/0);
       return true;
     }

@@ -1,5 +1,7 @@
 #include "cli/jobs/series_writer.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -11,6 +13,7 @@ namespace parareal::cli {
 namespace {
 
 constexpr double kProgressPeriodS = 10;
+constexpr int kMmapThresholdBytes = 4 << 20;
 
 int64_t round_to_minutes(double time_years) {
   return std::llround(time_years * 365 * kSecondsPerDay / 60);
@@ -32,6 +35,9 @@ netcdf::SeriesConsumer SeriesWriter::make_consumer(const Encoder& encode) {
   const auto consume = [this, encode](const netcdf::RecordStreams& streams,
                                       const netcdf::InputArrays& arrays,
                                       bool has_missing_keys) -> Result<void> {
+    // Each thread's arena would otherwise keep the records that it has freed.
+    mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+    mallopt(M_TRIM_THRESHOLD, kMmapThresholdBytes);
     if (has_missing_keys) parts_ = std::make_shared<PartStore>();
     if (encode) return encode(streams, arrays);
     const netcdf::RecordStream& stream = streams.begin()->second;

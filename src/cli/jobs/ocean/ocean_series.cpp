@@ -16,7 +16,7 @@ using nlohmann::json;
 using ocean_heat::kFirstBoundaryRecordName;
 
 // Bounds the memory of the records that are being adjusted, about 40 bytes per cell.
-constexpr int64_t kMaxPendingCellCount = 12'000'000;
+constexpr int64_t kMaxPendingCellCount = 6'000'000;
 
 int64_t count_values(std::span<const int64_t> shape) {
   return std::reduce(shape.begin(), shape.end(), int64_t{1}, std::multiplies());
@@ -119,6 +119,8 @@ Result<void> OceanSeriesEncoder::encode_currents(const netcdf::RecordStreams& st
   RETURN_IF_ERROR(encoder);
   const int64_t max_pending_count = std::clamp<int64_t>(
       kMaxPendingCellCount / count_values(stream.record_shape), 1, get_core_count());
+  // Twice their share, because a record spends part of its time on one thread.
+  const int level_thread_count = static_cast<int>(2 * (get_core_count() / max_pending_count) - 1);
   std::deque<std::future<Result<ocean_heat::EncodedCurrents>>> pending_records;
   int64_t started_count = 0;
   adjustment_sizes_.clear();
@@ -129,9 +131,9 @@ Result<void> OceanSeriesEncoder::encode_currents(const netcdf::RecordStreams& st
       RETURN_IF_ERROR(eastward);
       Result<std::vector<double>> northward = read_component(streams, "northward_velocity");
       RETURN_IF_ERROR(northward);
-      pending_records.push_back(std::async(std::launch::async,
-                                           &ocean_heat::CurrentEncoder::encode_record, &*encoder,
-                                           *std::move(eastward), *std::move(northward)));
+      pending_records.push_back(
+          std::async(std::launch::async, &ocean_heat::CurrentEncoder::encode_record, &*encoder,
+                     *std::move(eastward), *std::move(northward), level_thread_count));
     }
     Result<ocean_heat::EncodedCurrents> record = pending_records.front().get();
     pending_records.pop_front();
