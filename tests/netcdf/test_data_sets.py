@@ -1,5 +1,6 @@
 """`parareal input`, and jobs that name data sets. The oracle reads the files as whole arrays."""
 
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -118,7 +119,7 @@ def test_overlapping_import_uploads_only_its_outer_parts(cluster: Cluster, direc
 
 def test_data_set_outlasts_the_runs_that_need_it(cluster: Cluster, directory: Path) -> None:
     client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
-    import_path = write_forced_job(directory, make_file_inputs())
+    import_path = write_forced_job(directory, make_file_inputs(), output={"means": 40})
     data_set = client.import_inputs(import_path, name="needed", copies=2)
     assert (data_set.state, data_set.copies) == ("complete", 2)
     run = client.submit_job(write_forced_job(directory, {"data_set": "needed"}))
@@ -160,6 +161,30 @@ def test_invalid_use_is_refused(
 ) -> None:
     job_path = write_forced_job(directory, {}, model=model)
     assert expected_text in cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_http_job_names_a_data_set(cluster: Cluster, directory: Path) -> None:
+    status = cluster.send_request(0, "GET", "/v1/data-sets/shared").body
+    description = status["description"]
+    inputs = description["inputs"]
+    digests = [entry.get("sha256") or entry["index_sha256"] for entry in inputs.values()]
+    cluster.send_request(0, "POST", "/v1/blobs/renew", {"sha256s": digests, "search": True})
+    job_path = write_forced_job(directory, SHARED_INPUTS)
+    job = tomllib.loads(job_path.read_text())
+    job["model"] |= {"inputs": inputs, "start_date": description["initial_date"]["reading"]}
+    other_id = cluster.send_request(0, "POST", "/v1/data-sets", {"name": "empty"}).body[
+        "data_set_id"
+    ]
+    assert cluster.post_job(job | {"data_set_ids": [other_id]}).status == 400
+    cluster.run("input", "delete", other_id)
+    run_id = cluster.submit_by_http(job | {"data_set_ids": [status["data_set_id"]]})
+    assert list_slice_digests(cluster, run_id) == solve_serially(cluster, job_path)
+
+
+def test_import_refuses_a_misspelt_table(cluster: Cluster, directory: Path) -> None:
+    model = {"regoin": REGION, "inputs": make_file_inputs()}
+    job_path = write_forced_job(directory, {}, model=model)
+    assert "regoin" in cluster.run("input", "import", job_path, exit_code=2).stderr
 
 
 def test_other_coast_is_refused(cluster: Cluster, directory: Path) -> None:

@@ -5,6 +5,7 @@
 #include "cli/support/console.h"
 #include "cli/support/toml_file.h"
 #include "job/data_set_name.h"
+#include "job/job_json.h"
 #include "job/json_reader.h"
 
 namespace parareal::cli {
@@ -14,6 +15,23 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr size_t kMaxTextSizeBytes = 256;
+
+// A misspelt or misplaced table would otherwise give another grid without an error.
+Result<void> check_tables(json document) {
+  if (document.contains("continue_from")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "an import has no continue_from; expected the inputs and the region that define the grid");
+  }
+  std::erase_if(document.get_ref<json::object_t&>(),
+                [](const auto& entry) { return !entry.second.is_object(); });
+  for (const char* key : {"cost", "ensemble", "output", "scheme", "tolerances"})
+    document.erase(key);
+  for (const char* key : {"inputs", "region"}) document["model"].erase(key);
+  document.update({{"steps", 1}, {"slices", 1}});
+  RETURN_IF_ERROR(parse_job(document));
+  return {};
+}
 
 Result<void> check_model_table(json table) {
   const Result<std::vector<std::string>> names = extract_data_set_names(table);
@@ -54,6 +72,7 @@ Result<json> import_document(Connection& connection, const fs::path& path, json 
                                reader.get_text("owner", kMaxTextSizeBytes), copy_count};
   RETURN_IF_ERROR(reader.get_result());
   RETURN_IF_ERROR(check_data_set_name(options.name));
+  RETURN_IF_ERROR(check_tables(document));
   RETURN_IF_ERROR(check_model_table(document["model"]));
   const Result<ClusterClient*> client = connection.get_client();
   RETURN_IF_ERROR(client);

@@ -91,6 +91,22 @@ Result<void> add_data_set(ClusterClient& client, const std::string& name, Conver
   return {};
 }
 
+// Returns an empty string if no data set has `series`. A lost one must not prevent a fetch of
+// results.
+Result<std::string> find_data_set_id(ClusterClient& client, const pb::Job& job,
+                                     const pb::ModelInput& series) {
+  if (job.data_set_ids_size() == 1) return job.data_set_ids(0);
+  for (const std::string& data_set_id : job.data_set_ids()) {
+    const Result<json> status = get_data_set_status(client, data_set_id);
+    if (!status && status.error().code == ErrorCode::kNotFound) continue;
+    RETURN_IF_ERROR(status);
+    for (const json& entry : status->value(json::json_pointer("/description/inputs"), json())) {
+      if (entry.value("index_sha256", "") == format_hex(series.blob().digest())) return data_set_id;
+    }
+  }
+  return std::string();
+}
+
 }  // namespace
 
 void merge_input_reports(const json& addition, json& report) {
@@ -148,22 +164,16 @@ Result<ConvertedInputs> download_data_sets(Connection& connection,
 }
 
 Result<void> download_series_indexes(const RemoteRun& run, LoadedJob& job) {
-  std::map<std::string, std::string> ids_by_index_sha256;
-  for (const std::string& data_set_id : job.job.data_set_ids()) {
-    const Result<json> status = get_data_set_status(run.get_client(), data_set_id);
-    RETURN_IF_ERROR(status);
-    for (const json& entry : status->value(json::json_pointer("/description/inputs"), json()))
-      ids_by_index_sha256[entry.value("index_sha256", "")] = data_set_id;
-  }
   for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
     if (!input.is_series()) continue;
     Result<std::string> index = run.download_bytes(input.blob().digest());
     RETURN_IF_ERROR(index);
-    const std::string& data_set_id = ids_by_index_sha256[format_hex(input.blob().digest())];
+    const Result<std::string> data_set_id = find_data_set_id(run.get_client(), job.job, input);
+    RETURN_IF_ERROR(data_set_id);
     BlobReader read_part = std::bind_front(&RemoteRun::download_bytes, run);
-    if (!data_set_id.empty())
-      read_part = std::bind_front(download_data_set_blob, std::ref(run.get_client()), data_set_id);
-    RETURN_IF_ERROR(add_series_source(*std::move(index), read_part, data_set_id, job.series));
+    if (!data_set_id->empty())
+      read_part = std::bind_front(download_data_set_blob, std::ref(run.get_client()), *data_set_id);
+    RETURN_IF_ERROR(add_series_source(*std::move(index), read_part, *data_set_id, job.series));
   }
   return {};
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxBatchValueCount = size_t{1} << 24;
 // For a streamed input: of one batch, and of all that have started.
 constexpr size_t kMaxStreamedBatchValueCount = size_t{1} << 20;
-constexpr size_t kMaxStreamedValueCount = size_t{1} << 22;
+constexpr size_t kMaxStreamedValueCount = size_t{1} << 21;
 constexpr unsigned kMaxThreadCount = 8;
 
 // The number of leading records that share a file and a conversion, from 1 to `max_count`.

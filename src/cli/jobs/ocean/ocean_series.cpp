@@ -17,6 +17,7 @@ using ocean_heat::kFirstBoundaryRecordName;
 
 // Bounds the memory of the records that are being adjusted, about 40 bytes per cell.
 constexpr int64_t kMaxPendingCellCount = 6'000'000;
+constexpr int kMaxThreadCount = 32;  // Each needs about 200 bytes per column.
 
 int64_t count_values(std::span<const int64_t> shape) {
   return std::reduce(shape.begin(), shape.end(), int64_t{1}, std::multiplies());
@@ -119,8 +120,8 @@ Result<void> OceanSeriesEncoder::encode_currents(const netcdf::RecordStreams& st
   RETURN_IF_ERROR(encoder);
   const int64_t max_pending_count = std::clamp<int64_t>(
       kMaxPendingCellCount / count_values(stream.record_shape), 1, get_core_count());
-  // Twice their share, because a record spends part of its time on one thread.
-  const int level_thread_count = static_cast<int>(2 * (get_core_count() / max_pending_count) - 1);
+  const int level_thread_count =
+      static_cast<int>((std::min(get_core_count(), kMaxThreadCount) - 1) / max_pending_count + 1);
   std::deque<std::future<Result<ocean_heat::EncodedCurrents>>> pending_records;
   int64_t started_count = 0;
   adjustment_sizes_.clear();
