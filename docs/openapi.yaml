@@ -1102,6 +1102,7 @@ components:
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number }
         storage_bytes: { type: integer }
+        delivered_bytes: { type: integer, description: "Its records in the store of deliver_to, before compression." }
         bundle_bytes: { type: integer, description: One copy of its bundle. }
         details: { type: object, description: "With `job=1`, the fields that it adds to a run's status." }
         result_bytes: { type: integer, description: One copy of every slice's end state. }

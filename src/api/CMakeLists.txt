@@ -1,5 +1,5 @@
 parareal_add_component(api
-  DEPENDS parareal_job parareal_forecast Boost::headers OpenSSL::SSL Threads::Threads
+  DEPENDS parareal_result parareal_forecast Boost::headers OpenSSL::SSL Threads::Threads
   TEST_DEPENDS parareal_transport)
 
 # Embed each file of the status page as a raw string literal.

@@ -9,6 +9,7 @@
 #include "job/scheme_json.h"
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/runs/storage_estimate.h"
+#include "result/delivered_size.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/scheme_description.h"
 
@@ -54,6 +55,7 @@ json format_planned_job(const pb::Job& job, const RunForecast& run) {
           {"work_ratio", run.work_ratio},
           {"result_bytes", run.result_size_bytes},
           {"storage_bytes", run.storage_size_bytes},
+          {"delivered_bytes", estimate_delivered_bytes(job)},
           {"bundle_bytes", count_bundle_bytes(job.problem())},
           {"warnings", get_problem_warnings(job.problem())}};
 }

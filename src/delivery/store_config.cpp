@@ -60,14 +60,24 @@ Result<StoreConfig> read_store(JsonReader reader, const std::string& name,
     store.region = read_identifier(reader, "region", "us-east-1");
     store.ca_file = read_path("ca_file");
   }
-  reader.refuse_unread_keys();
-  return store;
+  const std::vector<std::string> unread_keys = reader.get_unread_keys();
+  if (unread_keys.empty()) return store;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "unexpected key stores.{}.{:.64}; expected directory alone, or endpoint, bucket, "
+      "access_key_id, secret_access_key, region and ca_file",
+      name, unread_keys.front());
 }
 
 }  // namespace
 
 Result<StoreConfigs> read_store_configs(JsonReader& reader,
                                         const std::filesystem::path& base_directory) {
+  for (const std::string& key : reader.get_unread_keys()) {
+    if (key != "access_key_id" && key != "secret_access_key") continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unexpected key {}; expected it in a table [stores.NAME]", key);
+  }
   StoreConfigs stores;
   const nlohmann::json* tables = reader.get_value("stores");
   if (tables == nullptr) return stores;

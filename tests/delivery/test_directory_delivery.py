@@ -53,6 +53,13 @@ def test_store_has_the_content_of_fetch(
     cluster.run("verify", run_id, "--serial")
     (plan,) = cluster.read_json("plan", make_job(**keys))["jobs"]
     assert plan["problem_sha256"] == status["problem_sha256"]
+    (plan,) = cluster.read_json("plan", make_job(deliver_to="archive", **keys))["jobs"]
+    states = [
+        variable
+        for path in store_directory.glob(f"*/gulf-{run_id}.*")
+        for variable in open_zarr(path).filter_by_attrs(ancillary_variables="error_bound").values()
+    ]
+    assert plan["delivered_bytes"] == sum(variable.nbytes for variable in states)
 
 
 @pytest.mark.parametrize("name", ["../../escape", "/etc/x", "..", "", "ü" * 60, "a.zarr/time"])
@@ -70,9 +77,10 @@ def test_name_stays_within_the_prefix(cluster: Cluster, store_directory: Path, n
     ["", "other", "/tmp", "archive/..", "archive/a//b", "archive/a.zarr/b", "s3://bucket", 5],
 )
 def test_refuses_an_invalid_target(cluster: Cluster, make_job: MakeJob, target: object) -> None:
-    result = cluster.run("submit", make_job(deliver_to=target), exit_code=2)
-    assert "deliver_to=" in result.stderr
-    assert target != "other" or "expected one of [archive]" in result.stderr
+    for command in ("submit", "plan"):
+        result = cluster.run(command, make_job(deliver_to=target), exit_code=2)
+        assert "deliver_to=" in result.stderr
+        assert target != "other" or "expected one of [archive]" in result.stderr
 
 
 def test_cancelled_run_leaves_a_partial_result_that_outlives_its_deletion(

@@ -31,7 +31,9 @@ std::string format_limits(const json& plan) {
 std::string format_plan(const json& plan) {
   std::vector<std::vector<std::string>> rows{{"NAME", "W", "STORAGE", "SERIAL", "DURATION"}};
   std::string scheme_lines;
+  int64_t delivered_bytes = 0;
   for (const json& job : plan.at("jobs")) {
+    delivered_bytes += job.value("delivered_bytes", int64_t{0});
     if (job.contains("scheme")) {
       scheme_lines += fmt::format("\n{}: {}", job.at("name").get<std::string>(),
                                   summarize_scheme(job["scheme"]));
@@ -45,6 +47,8 @@ std::string format_plan(const json& plan) {
       "{}{}\nstorage {} of {} free; {} solve slots; {} active runs", format_table(rows),
       scheme_lines, format_size(plan.at("storage_bytes")), format_size(plan.at("free_disk_bytes")),
       plan.at("solve_slots").dump(), plan.at("active_run_count").dump());
+  if (delivered_bytes > 0)
+    text += fmt::format("\n{} are delivered to stores", format_size(delivered_bytes));
   text += format_limits(plan);
   if (plan.contains("expected_finish_at_ms")) {
     text += fmt::format("\nexpected finish {}, in {}", format_time(plan["expected_finish_at_ms"]),

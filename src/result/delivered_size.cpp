@@ -1,4 +1,4 @@
-#include "delivery/delivered_size.h"
+#include "result/delivered_size.h"
 
 #include <set>
 

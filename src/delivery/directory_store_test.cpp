@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "common/parallel_loop.h"
+#include "common/test_directory.h"
+#include "delivery/object_store.h"
+
+namespace parareal {
+namespace {
+
+TEST(DirectoryStoreTest, ConcurrentReplacementsLoseNoUpdate) {
+  constexpr int kIncrementCount = 60;
+  const TemporaryDirectory directory;
+  const std::shared_ptr<ObjectStore> store = open_directory_store(directory.get_path());
+  ASSERT_TRUE(store->replace_object("a/counter", "0", ""));
+  const auto read_counter = [&] { return store->read_small_object("a/counter")->value_or(""); };
+  const auto increment_counter = [&](int /*index*/) -> Result<void> {
+    while (true) {
+      const std::string text = read_counter();
+      const Result<std::string> version = store->replace_object(
+          "a/counter", std::to_string(std::stoi(text) + 1), compute_content_version(text));
+      if (version) return {};
+      if (version.error().code != ErrorCode::kConflict) return version.error();
+    }
+  };
+  ASSERT_TRUE(run_parallel_loop(kIncrementCount, /*thread_count=*/3, increment_counter));
+  EXPECT_EQ(read_counter(), std::to_string(kIncrementCount));
+}
+
+}  // namespace
+}  // namespace parareal
