@@ -59,10 +59,10 @@ def test_needs_only_glibc():
 
 
 def test_invalid_configuration_exits_with_2(tmp_path):
-    (tmp_path / "node.toml").write_text('data_directory = "data"\nsolve_slots = 0\n')
+    (tmp_path / "node.toml").write_text('data_directory = "data"\nsolve_slots = -1\n')
     process = run_daemon(tmp_path / "node.toml")
     assert process.returncode == 2
-    assert "solve_slots=0" in process.stderr
+    assert "solve_slots=-1" in process.stderr
 
 
 def test_second_process_cannot_use_data_directory(cluster):
