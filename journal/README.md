@@ -70,6 +70,7 @@ open ones.
 | [declared-inputs](declared-inputs.md) | What selects the reading of an input file? |
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
+| [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [study-timings](study-timings.md) | How long do a study's steps take through each client? |
 | [model-host](model-host.md) | Where does a model's code run, what does that cost, and which of its failures count? |

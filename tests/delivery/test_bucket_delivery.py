@@ -27,6 +27,8 @@ def cluster(start_cluster: Callable[..., Cluster], server: S3Server) -> Cluster:
     return configure_stores(
         start_cluster(3),
         archive=server.store,
+        trusted=server.tls_store | {"ca_file": str(server.ca_file)},
+        untrusted=server.tls_store,
         denied=server.store | {"secret_access_key": f"wrong-{SECRET_ACCESS_KEY}"},
     )
 
@@ -35,7 +37,7 @@ def test_bucket_has_the_content_of_fetch(
     cluster: Cluster, server: S3Server, make_job: Callable[..., Path]
 ) -> None:
     job_paths = [
-        make_job(deliver_to="archive", steps=8, slices=4, model={"grid": [100, 100, 20]}),
+        make_job(deliver_to="trusted", steps=8, slices=4, model={"grid": [100, 100, 20]}),
         make_job(
             deliver_to="archive/year=2030/Öl + 100% ~a&b?#",
             output={"means": "5 days", "sampling": "day", "snapshots": 700, "compression": True},
@@ -50,6 +52,8 @@ def test_refusal_is_reported_without_credentials(cluster: Cluster) -> None:
     run_id = cluster.submit_by_http(SMALL_JOB | {"deliver_to": "denied"})
     cluster.wait_for_state(run_id, "complete")
     assert "403 SignatureDoesNotMatch" in wait_for_delivery(cluster, run_id, "retrying")["error"]
+    other_run_id = cluster.submit_by_http(SMALL_JOB | {"deliver_to": "untrusted"})
+    assert "certificate" in wait_for_delivery(cluster, other_run_id, "retrying")["error"]
     for node_index in range(3):
         targets = [f"/v1/runs/{run_id}?job=1", "/v1/cluster", "/metrics"]
         responses = [cluster.send_request(node_index, "GET", target) for target in targets]
@@ -85,6 +89,7 @@ def test_delivers_after_all_compute_nodes_are_lost(cluster: Cluster, server: S3S
     try:
         run_id = cluster.submit_by_http(SMALL_JOB | {"deliver_to": "archive"})
         assert cluster.wait_for_state(run_id, "complete")["delivery"]["slice_count"] == 0
+        assert "does not answer" in wait_for_delivery(cluster, run_id, "retrying")["error"]
         for process in compute_nodes:
             process.kill()
     finally:

@@ -20,10 +20,16 @@ ACCESS_KEY_ID = "test-access-key"
 SECRET_ACCESS_KEY = "test/secret+key"
 BUCKET = "results"
 SERVICES = ["master", "volume", "filer", "s3"]
+CERTIFICATE_COMMAND = (
+    "openssl req -x509 -newkey rsa:2048 -nodes -keyout s3.key -out s3.crt -subj /CN=test "
+    "-addext subjectAltName=IP:127.0.0.1"
+)
 
 
 class S3Server:
-    def __init__(self, process: subprocess.Popen[bytes], port: int) -> None:
+    def __init__(
+        self, process: subprocess.Popen[bytes], port: int, tls_port: int, ca_file: Path
+    ) -> None:
         self.process = process
         self.store = {
             "endpoint": f"http://127.0.0.1:{port}",
@@ -31,6 +37,8 @@ class S3Server:
             "access_key_id": ACCESS_KEY_ID,
             "secret_access_key": SECRET_ACCESS_KEY,
         }
+        self.tls_store = self.store | {"endpoint": f"https://127.0.0.1:{tls_port}"}
+        self.ca_file = ca_file
         session = botocore.session.Session()
         for name in ("config_file", "credentials_file"):
             session.set_config_variable(name, os.devnull)
@@ -67,6 +75,14 @@ class S3Server:
         return directory
 
 
+def reserve_port(stack: contextlib.ExitStack) -> int:
+    """A bound socket that does not listen keeps other programs from getting the port."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation.getsockname()[1]
+
+
 @contextlib.contextmanager
 def start_s3_server(directory: Path) -> Iterator[S3Server]:
     """Skips the test if SeaweedFS is not installed."""
@@ -81,6 +97,7 @@ def start_s3_server(directory: Path) -> Iterator[S3Server]:
     }
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     (directory / "data").mkdir()
+    subprocess.run(CERTIFICATE_COMMAND.split(), cwd=directory, check=True, capture_output=True)
     options: dict[str, object] = {
         "dir": directory / "data",
         "ip": "127.0.0.1",
@@ -93,20 +110,18 @@ def start_s3_server(directory: Path) -> Iterator[S3Server]:
         "filer.localSocket": "filer.sock",
         "s3": "true",
         "s3.config": "s3.json",
+        "s3.cert.file": "s3.crt",
+        "s3.key.file": "s3.key",
         "s3.localSocket": "s3.sock",
         "s3.port.iceberg": 0,
     }
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data")
-        ports = {}
+        ports = {"s3.port.https": reserve_port(stack)}
         for service in SERVICES:
-            for option in (f"{service}.port", f"{service}.port.grpc"):
-                # A bound socket that does not listen keeps other programs from getting the port.
-                reservation = stack.enter_context(socket.socket())
-                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                reservation.bind(("127.0.0.1", 0))
-                ports[option] = reservation.getsockname()[1]
-            socket_path = Path(f"/tmp/seaweedfs-{service}-grpc-{ports[option]}.sock")
+            ports[f"{service}.port"] = reserve_port(stack)
+            grpc_port = ports[f"{service}.port.grpc"] = reserve_port(stack)
+            socket_path = Path(f"/tmp/seaweedfs-{service}-grpc-{grpc_port}.sock")
             stack.callback(socket_path.unlink, missing_ok=True)
         arguments = [f"-{name}={value}" for name, value in (options | ports).items()]
         log_file = stack.enter_context((directory / "server.log").open("w"))
@@ -116,6 +131,6 @@ def start_s3_server(directory: Path) -> Iterator[S3Server]:
             )
         )
         stack.callback(process.kill)
-        server = S3Server(process, ports["s3.port"])
+        server = S3Server(process, ports["s3.port"], ports["s3.port.https"], directory / "s3.crt")
         wait_until(lambda: server.create_bucket(BUCKET), timeout_s=120)
         yield server
