@@ -217,6 +217,16 @@ def test_card_of_an_active_run_names_its_gang_or_the_run_that_blocks_it(browser,
     browser.wait_for_text("#detail-message", f"Recomputing 3 lost slices, from slice {first_index}")
 
 
+def test_failing_delivery_has_a_warning_and_its_cause(browser, server):
+    delivery = {"deliver_to": "archive/a", "state": "retrying", "error": "<b>no answer"}
+    server.runs[0]["delivery"] = delivery | {"slice_count": 2, "size_bytes": 16}
+    open_dashboard(browser, server)
+    assert "Delivery to the store archive fails (1 run): basin-0" in browser.get_texts(
+        "#warnings li"
+    )
+    assert "retrying: 2 slices in archive/a; <b>no answer" in browser.get_texts("#detail-facts dd")
+
+
 def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
     healthy_nodes, healthy_runs = server.nodes[8:30], server.runs[:3]
     server.nodes = [node | {"alive": index < 6} for index, node in enumerate(healthy_nodes)]
