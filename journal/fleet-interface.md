@@ -26,6 +26,9 @@ The ledger's published requests were the obvious source, but leaders publish the
 the forecast's share of unlimited slots, which needs only the jobs and their progress. That count includes gangs at 20% efficiency, which
 few will pay for, so `--deadline` gives the fewest slots that suffice.
 
+The first version gave no count for a deadline until every run was sampled. With 250 new runs and no slots, it therefore answered with all 185,220
+usable slots. An untimed run now counts as an average one. The request took 2.3 s at first, and then 0.1 s.
+
 Open: 3 s after a burst, a real night's forecast was 4.8 times its makespan. The cause was not isolated. A count for a deadline would be too high at such a moment.
 
 ## Not built

@@ -38,9 +38,12 @@ Demand estimate_demand(std::span<const ForecastInput> inputs, const CostSnapshot
     demand.max_slots_per_solve =
         std::max({demand.max_slots_per_solve, job.problem().slots_per_solve(), 1});
   }
-  if (!std::ranges::all_of(runs, &RunForecast::is_measured)) return demand;
-  demand.min_duration_s = get_makespan_s(runs);
-  if (!timeout_s || *demand.min_duration_s > std::max(*timeout_s, 0.0)) return demand;
+  if (std::ranges::all_of(runs, &RunForecast::is_measured)) {
+    demand.min_duration_s = get_makespan_s(runs);
+  } else if (std::ranges::none_of(runs, &RunForecast::is_measured)) {
+    return demand;
+  }
+  if (!timeout_s || get_makespan_s(runs) > std::max(*timeout_s, 0.0)) return demand;
 
   int lower_count = demand.max_slots_per_solve;
   int upper_count = demand.usable_slot_count;

@@ -11,6 +11,7 @@ struct Demand {
   // The makespan with the usable slots. Absent if a run is neither timed nor sampled.
   std::optional<double> min_duration_s;
   // The fewest slots with which all runs end within `timeout_s`. Absent if no count is known to.
+  // An untimed run counts as an average one, since a long queue takes minutes to sample.
   std::optional<int> required_slot_count;
 };
 

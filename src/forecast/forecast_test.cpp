@@ -91,6 +91,18 @@ TEST(DemandTest, RequiredSlotsAreTheFewestThatMeetTheDeadline) {
   EXPECT_FALSE(estimate_demand(inputs, {}, 0, /*timeout_s=*/1).required_slot_count);
 }
 
+TEST(DemandTest, UntimedRunNeedsTheSlotsOfAnAverageOne) {
+  std::vector inputs(2, make_sequential_run(400));
+  const auto estimate_count = [&] {
+    return estimate_demand(inputs, {}, 0, kSerialS / 10).required_slot_count.value_or(0);
+  };
+  const int expected_count = estimate_count();
+  inputs[0].sample.reset();
+  EXPECT_EQ(estimate_count(), expected_count);
+  inputs[1].sample.reset();
+  EXPECT_EQ(estimate_count(), 0);
+}
+
 TEST(ForecastTest, AwaitedRecomputationDelaysTheFinish) {
   ForecastInput input = make_sequential_run();
   input.accepted_count = 300;
