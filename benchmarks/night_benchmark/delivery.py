@@ -14,6 +14,7 @@ from night_benchmark.client import Client, Document, TimedRuns, map_in_parallel
 from night_benchmark.jobs import format_table
 
 STORE_NAME = "bucket"
+OWNER_FILE_NAME = ".parareal"  # Only a store has it.
 POLL_INTERVAL_S = 1
 # A failed run is never delivered completely.
 IDLE_TIMEOUT_S = 120
@@ -39,37 +40,37 @@ def configure_store(server: Any, cluster_directory: Path) -> None:
             file.write(f"\n[stores.{STORE_NAME}]\n{format_table(server.store, [])}")
 
 
-def read_attributes(server: Any, url: str) -> Document:
-    bucket, prefix = url.removeprefix("s3://").split("/", 1)
-    try:
-        response = server.client.get_object(Bucket=bucket, Key=f"{prefix}/.zmetadata")
-    except server.client.exceptions.NoSuchKey:
-        return {}
-    return dict(json.load(response["Body"])["metadata"][".zattrs"])
+def read_attributes(server: Any, prefix: str = "") -> Iterator[Document]:
+    """Yields the global attributes of each result under `prefix`."""
+    bucket = server.store["bucket"]
+    if prefix.endswith(".zarr/"):
+        with contextlib.suppress(server.client.exceptions.NoSuchKey):
+            response = server.client.get_object(Bucket=bucket, Key=f"{prefix}.zmetadata")
+            yield json.load(response["Body"])["metadata"][".zattrs"]
+        return
+    listing = server.client.list_objects_v2(Bucket=bucket, Prefix=prefix, Delimiter="/")
+    for entry in listing.get("CommonPrefixes", []):
+        yield from read_attributes(server, entry["Prefix"])
 
 
 def time_unattended_night(client: Client, server: Any, job_paths: list[Path]) -> TimedRuns:
     """After the submission, it reads only the bucket until that has every result."""
     start_time_s = time.monotonic()
-    statuses = client.call("submit", *job_paths)
+    run_ids = [status["run_id"] for status in client.call("submit", *job_paths)]
     end_time_s = time.monotonic()
     submission_duration_s = end_time_s - start_time_s
-    pending: dict[str, Document] = {status["delivery"]["url"]: {} for status in statuses}
-    while pending and time.monotonic() < end_time_s + IDLE_TIMEOUT_S:
+    results: list[Document] = []
+    complete_ids: set[str] = set()
+    while len(complete_ids) < len(run_ids) and time.monotonic() < end_time_s + IDLE_TIMEOUT_S:
         time.sleep(POLL_INTERVAL_S)
-        attributes = {url: read_attributes(server, url) for url in pending}
-        if attributes != pending:
+        earlier_results, results = results, list(read_attributes(server))
+        if results != earlier_results:
             end_time_s = time.monotonic()
-        pending = {url: entry for url, entry in attributes.items() if not is_complete(entry)}
-    run_ids = [status["run_id"] for status in statuses]
+        complete_ids = {run["run_id"] for run in results if run["result_status"] == "complete"}
     statuses = client.call("wait", *run_ids)
     for status in statuses:
-        status["was_delivered_unattended"] = status["delivery"]["url"] not in pending
+        status["was_delivered_unattended"] = status["run_id"] in complete_ids
     return TimedRuns(statuses, submission_duration_s, end_time_s - start_time_s)
-
-
-def is_complete(attributes: Document) -> bool:
-    return attributes.get("result_status") == "complete"
 
 
 def list_different_files(first_directory: Path, second_directory: Path) -> list[str]:
@@ -77,7 +78,7 @@ def list_different_files(first_directory: Path, second_directory: Path) -> list[
         str(path.relative_to(directory))
         for directory in (first_directory, second_directory)
         for path in directory.rglob("*")
-        if path.is_file()
+        if path.is_file() and path.name != OWNER_FILE_NAME
     }
     _, different_names, missing_names = filecmp.cmpfiles(
         first_directory, second_directory, sorted(names), shallow=False
