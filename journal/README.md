@@ -35,6 +35,7 @@ open ones.
 | [real-night-without-gangs](real-night-without-gangs.md) | What does a hop of the chain cost on 64 and 512 real machines? |
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [fleet-interface](fleet-interface.md) | How does a rented machine join, and how many should be rented? |
+| [churn-nights](churn-nights.md) | What does a night with churn cost to simulate, and what did it show? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [checkpoints](checkpoints.md) | What must be saved for a run to resume from a saved slice, and for how long? |
 | [compute-placement](compute-placement.md) | Who owns a slice while machines come and go, and what does a leaving one hand over? |
