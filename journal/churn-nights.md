@@ -34,7 +34,8 @@ removed, and a 48-node night kept its counts of messages and events. Their gains
 
 - After the burst on 1,000 nodes, one Parareal run ended 145 s after the other 39, on an idle fleet. The cause is not known.
 - The burst cost that short night 0.20, or 260 s. If that cost does not grow with the length, the full night has about 1.23 + 0.04 + 0.03 = 1.30.
-- No night of 1,000 or 4,000 slots reaches 1.20 even without faults. Its slots are 98% busy and W is below 1.05, so the rest is in the gangs.
+- The 512-node night with the burst was repeated at commit a127541, with `--shrink`: 1.253, and nothing was lost.
+- The night of 4,000 slots misses 1.20 even without faults. Its slots are 98% busy and W is below 1.05, so the rest is in the gangs.
 - On real processes, the night with replacements ended 1% sooner than the one without. That is the noise of one measurement on a busy host.
 - In the 30 nights, the idle rate of messages was 37 to 153 per second after nights 21, 24, 27 and 30, and 20 to 22 after all others. In those four, a storage
   node had restarted about 13 s earlier. Its catch-up probably outlasts that time from about 60 stored runs on.
