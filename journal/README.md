@@ -68,6 +68,7 @@ open ones.
 | [http-api](http-api.md) | How are the API, the Python client and the status page served? |
 | [netcdf](netcdf.md) | Where is NetCDF converted, and how is it written at disk speed? |
 | [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
+| [data-sets](data-sets.md) | How do years of forcing get into the cluster, and stay there? |
 | [declared-inputs](declared-inputs.md) | What selects the reading of an input file? |
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
