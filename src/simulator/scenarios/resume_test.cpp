@@ -210,7 +210,11 @@ TEST_P(LongSolveResumeTest, AwaitedRecomputationRunsOnAGangAndShowsInTheStatus) 
       },
       2min);
   EXPECT_EQ(*shown_counts.rbegin(), kLostOwnerCount - 1);
-  for (int index = saved_count - kLostOwnerCount + 1; index < saved_count; ++index)
+  // A segment starts from the coarse output of the previous one's first slice, so the run does not
+  // await that segment's other slices.
+  const int stride = std::get<MethodCase>(GetParam()).segment_slice_count;
+  ASSERT_EQ(saved_count % stride, 0);
+  for (int index = saved_count - kLostOwnerCount + 1; index < saved_count; index += stride)
     EXPECT_GT(tile_node_indexes_[index].size(), 1) << "slice_index=" << index;
   EXPECT_EQ(scenario_.get_status().recomputing_slice_count(), 0);
   scenario_.wait_until_complete();
