@@ -70,6 +70,7 @@ open ones.
 | [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
 | [data-sets](data-sets.md) | How do years of forcing get into the cluster, and stay there? |
 | [declared-inputs](declared-inputs.md) | What selects the reading of an input file? |
+| [input-series](input-series.md) | How do solves read years of forcing, and what does that cost? |
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
