@@ -63,8 +63,8 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
                          problem.cpu_class());
     }
     return fmt::format(
-        "the run waits for slots: no live, active node has the model {}, {} solve slots, {} bytes "
-        "of memory and free disk space",
+        "no live, active node has the model {}, {} solve slots, {} bytes of memory and free disk "
+        "space, so the run waits for slots",
         get_model_id(problem), std::max(problem.slots_per_solve(), 1),
         get_required_memory_bytes(problem));
   }
