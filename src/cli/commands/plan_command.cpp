@@ -20,8 +20,10 @@ std::string format_limits(const json& plan) {
                                  plan.at("storage_node_count").dump(),
                                  format_duration(plan.at("storage_transfer_s")),
                                  format_size(plan.at("storage_bytes_per_s")));
-  text += fmt::format("\nthe queue with these jobs can use {} solve slots",
-                      plan.at("demand_slots").dump());
+  if (plan.contains("demand_slots")) {
+    text += fmt::format("\nthe queue with these jobs can use {} solve slots",
+                        plan.at("demand_slots").dump());
+  }
   if (plan.contains("min_duration_s"))
     text += ", and would then take " + format_duration(plan["min_duration_s"]);
   if (plan.at("solve_slots") == 0) text += "\nno solve slot is live; --slots N predicts the finish";
