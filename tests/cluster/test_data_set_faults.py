@@ -41,12 +41,12 @@ def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> 
     write_forcing(directory, day_count=1000)
     job_path = write_forced_job(directory, make_file_inputs(), name="forcing")
 
-    def count_blobs() -> int:
+    def get_stored_size_bytes() -> int:
         status = cluster.send_request(0, "GET", "/v1/data-sets/forcing").body
-        return int(status.get("blob_count", 0))
+        return int(status.get("size_bytes", 0))
 
     with cluster.start("input", "import", job_path) as process:
-        wait_until(lambda: count_blobs() >= 4)
+        wait_until(lambda: get_stored_size_bytes() >= 2 * FULL_PART_SIZE_BYTES)
         process.send_signal(signal.SIGKILL)
     cluster.stop_nodes()
     cluster.start_nodes()
