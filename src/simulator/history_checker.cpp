@@ -5,7 +5,6 @@
 
 #include "protocol/membership/membership.h"
 #include "protocol/node.h"
-#include "protocol/record/record_state.h"
 #include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
 
@@ -140,11 +139,10 @@ void HistoryChecker::check_error(const pb::ClientRequest& request,
   if (has_error(response, ErrorCode::kNotFound)) {
     return check_absence(run_id, get_knowledge(snapshot, run_id));
   }
-  const bool is_valid_conflict =
-      has_error(response, ErrorCode::kConflict) &&
-      (request.has_submit() ? run.serialized_jobs.size() > 1 || run.may_be_deleted ||
-                                  !request.submit().job().data_set_ids().empty()
-                            : may_be_released(run_id, request.fetch_blob().digest()));
+  const bool is_valid_conflict = has_error(response, ErrorCode::kConflict) &&
+                                 request.has_submit() &&
+                                 (run.serialized_jobs.size() > 1 || run.may_be_deleted ||
+                                  !request.submit().job().data_set_ids().empty());
   loop_.require(is_valid_conflict, "answer: unexpected error_code={} for run {}: {}",
                 response.error_code(), run_id, response.error_message());
 }
@@ -187,7 +185,6 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
   }
   if (!check_identity(status, run)) return;
   run.knowledge.has_left_queue = run.reference == run.started_reference;
-  run.keep_every_slices = status.keep_every_slices();
   check_outcome(status, run);
   check_progress(status, earlier, run);
 }
@@ -303,8 +300,7 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
 void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredPin& pin) {
   const auto run = runs_.find(pin.run_id());
   if (run == runs_.end() || !run->second.knowledge.is_known || run->second.may_be_deleted ||
-      may_be_lost(pin.run_id()) || !pins_required_blob(run->second, pin) ||
-      may_be_released(pin.run_id(), pin.digest())) {
+      may_be_lost(pin.run_id()) || !pins_required_blob(run->second, pin)) {
     return;
   }
   std::set<std::string_view> failure_domains;
@@ -326,8 +322,7 @@ void HistoryChecker::check_removal(const pb::Member& member) {
   }
   for (const auto& [digest, slice] : saved_outputs_) {
     const auto& [run_id, slice_index] = slice;
-    if (runs_[run_id].may_be_deleted || may_be_lost(run_id) || may_be_released(run_id, digest))
-      continue;
+    if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) continue;
     bool has_copy = false;
     for (const auto& [name, entry] : disks_) {
       has_copy |=
@@ -340,40 +335,10 @@ void HistoryChecker::check_removal(const pb::Member& member) {
   }
 }
 
-// This does not use protocol/slices/thinning.h, which it checks.
-bool HistoryChecker::is_thinnable(const std::string& run_id, const Digest& digest) const {
-  const RunHistory& run = runs_.at(run_id);
-  if (run.keep_every_slices < 2) return false;
-  const pb::Problem& problem = run.reference->get_problem();
-  bool is_output = false;
-  for (const pb::Certificate& certificate : run.reference->get_certificates()) {
-    const int end_index = certificate.slice_index() + 1;
-    if (certificate.start_state().digest() == digest && (end_index == 1 || certificate.jump() > 0))
-      return false;
-    if (certificate.output().digest() != digest) continue;
-    if (end_index % run.keep_every_slices == 0 || end_index == problem.slice_count()) return false;
-    is_output = true;
-  }
-  return is_output;
-}
-
-bool HistoryChecker::may_be_released(const std::string& run_id, const Digest& digest) const {
-  if (!is_thinnable(run_id, digest)) return false;
-  return std::ranges::any_of(disks_, [&](const auto& entry) {
-    const auto& rows = entry.second.disk->get_image().metadata;
-    const auto row = rows.find(kRecordKeyPrefix + run_id);
-    pb::StoredRecord record;
-    return runs_.at(run_id).may_be_deleted ||
-           (row != rows.end() && record.ParseFromString(row->second) &&
-            record.decided().summary().state() == pb::RUN_STATE_COMPLETE);
-  });
-}
-
 // Only a fault may leave a saved output with fewer than two fsynced copies.
 void HistoryChecker::check_copies(const std::string& run_id, int slice_index,
                                   const Digest& digest) {
-  if (runs_[run_id].may_be_deleted || may_be_lost(run_id) || may_be_released(run_id, digest))
-    return;
+  if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) return;
   std::set<std::string_view> failure_domains;
   for (const auto& [node_name, entry] : disks_) {
     if (entry.disk->has_durable_blob(digest) || entry.disk->get_destroyed_copy_count(digest) > 0) {

@@ -40,7 +40,6 @@ class HistoryChecker {
     const ReferenceRun* provisional_reference = nullptr;
     const ReferenceRun* started_reference = nullptr;
     std::string predecessor_run_id;
-    int keep_every_slices = 0;  // As clients have seen it.
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     // Several nodes were removed before its acknowledgement, perhaps most of its first holders.
@@ -79,8 +78,6 @@ class HistoryChecker {
   void check_removal(const pb::Member& member);
 
   const std::map<std::string, RunHistory>& get_runs() const { return runs_; }
-  // Whether the job lets its run release the blob eventually.
-  bool is_thinnable(const std::string& run_id, const Digest& digest) const;
   // Whether any submitted job has this input.
   bool is_input_blob(const Digest& digest) const { return input_digests_.contains(digest); }
 
@@ -100,8 +97,6 @@ class HistoryChecker {
   void check_outcome(const pb::RunStatus& status, const RunHistory& run);
   void check_progress(const pb::RunStatus& status, const RunKnowledge& earlier, RunHistory& run);
   void check_slices(const pb::RunStatus& status, int first_slice_index);
-  // Whether the blob is thinnable, and a disk has the run as complete.
-  bool may_be_released(const std::string& run_id, const Digest& digest) const;
   void check_copies(const std::string& run_id, int slice_index, const Digest& digest);
 
   EventLoop& loop_;

@@ -10,7 +10,6 @@
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
 #include "job/slice_selector.h"
-#include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -72,24 +71,6 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   return result;
 }
 
-bool SavedResult::is_thinned() const {
-  return requests_thinning(job_.job) &&
-         ((!is_partial() && job_.job.deliver_to().empty()) || status_.value("thinned", false));
-}
-
-bool SavedResult::has_output(int slice_index) const {
-  return keeps_output(job_.job, slice_index) || !is_thinned();
-}
-
-bool SavedResult::has_start_state(int slice_index) const {
-  return keeps_start_state(job_.job, slices_[slice_index].certificate) || !is_thinned();
-}
-
-int SavedResult::find_regeneration_start(int slice_index) const {
-  while (!has_start_state(slice_index)) --slice_index;
-  return slice_index;
-}
-
 Result<void> SavedResult::check_inheritable_bounds() const {
   const double own_bound = slices_.empty() ? 0 : slices_.back().certificate.error_bound();
   return check_inheritable_bound(job_.job,
@@ -117,8 +98,8 @@ Result<void> SavedResult::start_solvers(int solver_count) {
   return {};
 }
 
-Result<void> SavedResult::regenerate_output(int slice_index, int64_t step_index,
-                                            std::vector<double>& state) const {
+Result<void> SavedResult::check_solvers(int slice_index, int64_t step_index,
+                                        std::vector<double> state) const {
   const int64_t end_step_index = get_end_step_index(job_.get_problem(), slice_index);
   RETURN_IF_ERROR(solvers_->advance_fine(state, step_index, end_step_index - step_index));
   if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};

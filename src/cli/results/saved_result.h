@@ -39,10 +39,8 @@ class SavedResult {
   Result<void> download_all_inputs();
   // Creates the pool of get_solvers.
   Result<void> start_solvers(int solver_count);
-  // Advances `state` from `step_index` to the slice's end, and fails unless that gives its output.
-  // Thread-safe.
-  Result<void> regenerate_output(int slice_index, int64_t step_index,
-                                 std::vector<double>& state) const;
+  // Fails unless the solvers advance `state` from `step_index` to the slice's output. Thread-safe.
+  Result<void> check_solvers(int slice_index, int64_t step_index, std::vector<double> state) const;
   void stop_solvers() { solvers_.reset(); }
   // Runs no code of a plug-in if the run has stored its description.
   Result<ModelDescription> load_model_description();
@@ -54,12 +52,6 @@ class SavedResult {
   const LoadedJob& get_job() const { return job_; }
   const std::vector<SavedSlice>& get_slices() const { return slices_; }
   bool is_partial() const { return status_.at("state") != "complete"; }
-  // Whether the cluster has released states, or will without waiting for anything else.
-  bool is_thinned() const;
-  bool has_output(int slice_index) const;
-  bool has_start_state(int slice_index) const;
-  // The last slice up to `slice_index` that has its start state.
-  int find_regeneration_start(int slice_index) const;
   // How many slices to process at once: states of any size then fit in a bounded memory.
   int get_thread_count(bool is_solving) const;
 

@@ -49,11 +49,6 @@ bool Catalog::is_deleted(const std::string& run_id) const {
   return summary && summary->is_deleted();
 }
 
-bool Catalog::is_thinned(const std::string& run_id) const {
-  const pb::RunSummary* summary = find(run_id);
-  return summary && summary->is_thinned() && !summary->is_deleted();
-}
-
 void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   if (!is_valid_run_id(summary.run_id()) || summary.version() == 0) return;
   const pb::RunSummary* known = find(summary.run_id());

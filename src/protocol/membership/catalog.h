@@ -33,8 +33,6 @@ class Catalog {
   // On a storage node, both are false for an unknown run.
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
-  // False for a deleted run.
-  bool is_thinned(const std::string& run_id) const;
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 

@@ -53,7 +53,7 @@ bool RecordRepair::has_active_copies() const {
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   const auto [slice_index, role] = key;
   const pb::SavedSlice& stored_slice = state_.get_slices()[slice_index];
-  // The blob's checkpoint may have expired, or its run may have been thinned.
+  // The blob's checkpoint may have expired.
   if (std::ranges::count(list_blob_roles(stored_slice), role) == 0) return true;
   // Another holder's change restarts the repair.
   if (!are_equal_copies(get_copies(stored_slice, role), repair.initial_copies)) return true;
@@ -104,8 +104,6 @@ void RecordRepair::check_slices() {
   const std::vector<pb::SavedSlice>& slices = state_.get_slices();
   const uint64_t view_version = context_.membership.get_view_version();
   if (std::exchange(checked_view_version_, view_version) != view_version) checks_.clear();
-  const bool is_thinned = state_.get_summary().is_thinned();
-  if (std::exchange(was_thinned_, is_thinned) != is_thinned) checks_.clear();
   checks_.resize(slices.size());
   for (size_t index = 0; index < slices.size(); ++index) {
     const pb::SavedSlice& slice = slices[index];

@@ -10,7 +10,6 @@
 #include "protocol/record/proposal.h"
 #include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
-#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -287,7 +286,7 @@ bool RecordReplica::is_maintained(bool is_acting) const {
   const pb::RunSummary& published = *context_.catalog.find(summary.run_id());
   return !is_newer_summary(summary, published) && !is_newer_summary(published, summary) &&
          !has_expired() && sync_.is_idle() && !inputs_.needs_inputs() && !is_repairing(is_acting) &&
-         (!is_acting || !(repair_.has_deferred_recomputations() || is_thinning_due())) &&
+         (!is_acting || !repair_.has_deferred_recomputations()) &&
          context_.runtime.has_elapsed(failed_decision_time_, kRetryPeriod);
 }
 
@@ -317,8 +316,8 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (!is_acting) return false;
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
+  if (is_expiry_due()) return true;
   if (!find_due_cpu_class(context_.membership, state_.get_register()).empty()) return true;
-  if (is_expiry_due() || is_thinning_due()) return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
   const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
@@ -427,28 +426,7 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (period_ms && sync_.has_majority_age(*period_ms)) return set_deleted(value, wall_time_ms);
-  if (is_thinning_due()) {
-    value.mutable_summary()->set_is_thinned(true);
-    return true;
-  }
   return is_acting_holder() && change_holders(value);
-}
-
-bool RecordReplica::is_thinning_due() const {
-  const pb::RunSummary& summary = state_.get_summary();
-  if (!requests_thinning(state_.get_job()) || summary.state() != pb::RUN_STATE_COMPLETE ||
-      summary.is_thinned() || summary.is_deleted() ||
-      !is_delivery_satisfied(state_.get_register()) ||
-      state_.get_saved_count() < std::ssize(state_.get_slices())) {
-    return false;
-  }
-  // The repair of a kept blob may need a start state that would be released.
-  pb::Register thinned = state_.get_register();
-  thinned.mutable_summary()->set_is_thinned(true);
-  return std::ranges::none_of(state_.get_slices(), [&](pb::SavedSlice slice) {
-    mark_released_states(thinned, slice);
-    return is_degraded(context_.membership, slice);
-  });
 }
 
 bool RecordReplica::change_holders(pb::Register& value) const {

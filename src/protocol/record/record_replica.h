@@ -81,8 +81,6 @@ class RecordReplica {
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
-  // Whether the run is complete and delivered, and each blob that it would keep has two copies.
-  bool is_thinning_due() const;
   bool change_holders(pb::Register& value) const;
   // Whether `next` omits a live holder before a majority of `next` has the whole record. That
   // holder would erase its replica, and the loss of one more disk could then lose certificates.

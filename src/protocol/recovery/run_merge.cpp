@@ -8,7 +8,6 @@
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/runs/run_directory.h"
-#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -94,7 +93,9 @@ void merge_slices(const RunEvidence& evidence, RecoveredRun& run) {
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
 }
 
-RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
+}  // namespace
+
+RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
   const auto [published_generation, published] = find_latest_summary(evidence);
   const std::vector<Candidate> candidates =
       list_candidates(evidence, published_generation, published);
@@ -114,11 +115,6 @@ RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
   if (summary.is_deleted()) {
     run.value.clear_definition();
     return run;
-  }
-  // Nodes release states once the catalog shows the thinning. A repeated delivery needs them again.
-  if (published_generation >= latest->generation && published.is_thinned() &&
-      is_delivery_satisfied(run.value)) {
-    summary.set_is_thinned(true);
   }
   merge_slices(evidence, run);
   const bool has_all_slices =
@@ -144,16 +140,6 @@ RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
   } else {
     run.is_reopened = had_ended;
   }
-  return run;
-}
-
-}  // namespace
-
-RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
-  RecoveredRun run = merge_replicas(evidence, wall_time_ms);
-  pb::RunSummary& summary = *run.value.mutable_summary();
-  if (summary.state() != pb::RUN_STATE_COMPLETE) summary.clear_is_thinned();
-  for (pb::SavedSlice& slice : run.slices) mark_released_states(run.value, slice);
   return run;
 }
 

@@ -14,7 +14,6 @@ constexpr int64_t kSavedStateCountPerSlice = 4;
 constexpr int64_t kLatencyCheckpointStateCount = 64;
 constexpr int64_t kIteratedCheckpointStateCount = 8;
 constexpr int64_t kDiagnosticsCopyCount = 2;
-constexpr int64_t kKeptCopyCount = 2;
 // Both ends of a link inside a segment keep two iterates: a fine output, its diagnostics and a
 // coarse output each. The last fine output is the saved one.
 constexpr int64_t kIteratedSegmentStateCountPerSlice = 6;
@@ -43,16 +42,6 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
   }
   return state_count * problem.state_size_bytes() +
          diagnostics_count * problem.output_plan().size_bytes();
-}
-
-int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {
-  const int interval = std::max(keep_every_slices, 1);
-  const int64_t output_count = (problem.slice_count() + interval - 1) / interval;
-  // The initial state, and the start state of each later segment that may have a jump.
-  const int64_t start_state_count =
-      std::min<int64_t>(get_segment_count(problem), 1 + count_iterated_slices(problem));
-  return kKeptCopyCount * ((output_count + start_state_count) * problem.state_size_bytes() +
-                           problem.output_plan().size_bytes());
 }
 
 int64_t count_bundle_bytes(const pb::Problem& problem) {

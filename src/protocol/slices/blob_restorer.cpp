@@ -71,13 +71,6 @@ class BlobRestorer::Attempt {
       return runtime_.has_elapsed(waiter.requested_at, kRequestLifetime);
     });
     if (runtime_.get_time() >= recomputation_deadline_) recomputation_.reset();
-    // The blob may have been released. The requests for any other are repeated.
-    if (maker_.context_.catalog.is_thinned(run_id_) && !std::exchange(was_thinned_, true)) {
-      std::erase_if(waiters_,
-                    [](const Waiter& waiter) { return waiter.may_recompute || waiter.must_solve; });
-      maker_.scheduler_.cancel(task_id_);
-      recomputation_.reset();
-    }
     if (has_ended()) return;
     if (maker_.context_.catalog.is_deleted(run_id_)) return end(false);
     const FetchState state = fetch_requested_blob();
@@ -247,7 +240,6 @@ class BlobRestorer::Attempt {
   TaskId task_id_ = 0;
   // The output of this node's solve is pinned even without a waiter, for a later search to find.
   bool has_solved_ = false;
-  bool was_thinned_ = maker_.context_.catalog.is_thinned(run_id_);
   DeferredCall advance_call_;
   std::optional<BlobRecomputation> recomputation_;
 };

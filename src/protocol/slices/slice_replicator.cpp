@@ -90,14 +90,6 @@ std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole ro
   return fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState);
 }
 
-bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
-  const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
-  return std::ranges::any_of(list_blob_roles(slice), [&](BlobRole role) {
-    return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
-                         kRequiredCopyCount);
-  });
-}
-
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role) {
   return rank_storage_nodes(membership, get_copy_key(run_id, slice_index, role), {});
