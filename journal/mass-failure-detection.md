@@ -31,3 +31,14 @@ died out as rumors, and pulls spread them at about one hop a second. The last st
 
 With 1, 2, 5, 10, 20, 30, 50, 70, 100, 200, 333 and 667 survivors of 1,000, the final version took 6.75 to 12 s. A node that dies within 10 s of its join, while the view keeps
 changing, may take that much longer, because rings are chosen again at most that late.
+
+## Tests that depend on the choice of recipients
+
+Applying the new choice of rumor recipients to full meshes too made three scenarios fail. Full meshes do not need it and keep the former choice, with which
+they pass. That hides their causes, which were not found. Removing the condition in `Gossip::choose_rumor_recipients` shows them again.
+
+| Test | Failure |
+|---|---|
+| `GangOfALowerPriorityHardlyDelaysAnUrgentUnsplitRun` | The urgent run took 567 s, for a limit of 446 s. This may be a fault of the scheduler. |
+| `AwaitedRecomputationRunsOnAGangAndShowsInTheStatus/single_sweep_4_split` | Two slices had no tile on a gang. |
+| `RepairRestoresTheCopiesOfACheckpoint/windowed_1_split` | The run completed before the test's fault. |

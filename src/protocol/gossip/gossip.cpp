@@ -287,7 +287,9 @@ std::set<std::string> Gossip::choose_rumor_recipients(const pb::Rumors& rumors) 
     names.insert(live_names.begin(), live_names.end());
     return names;
   }
-  add_random_names(runtime, failure_sweep_.list_responsive_names(), names);
+  // In a full mesh, each node detects every death by itself.
+  if (!neighbours_.get_successor_names().empty())
+    add_random_names(runtime, failure_sweep_.list_responsive_names(), names);
   if (names.size() < kRumorFanout) add_random_names(runtime, live_names, names);
   // Clients ask the storage nodes, whose views should therefore not differ for long.
   const std::vector<std::string> storage_names = neighbours_.get_live_storage_names();
