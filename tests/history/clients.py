@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .command_client import CommandClient
 from .http_client import HttpClient
 from .operations import JsonObject, Operation, Result
+from .store import StoreClient
 from .timeline import OUTCOMES
 from .workload import make_conflicting_job
 
@@ -18,6 +19,9 @@ _READ_INTERVAL_S = 0.05
 _COMMAND_PROBABILITY = 0.3
 _CONFLICT_PROBABILITY = 0.3
 _RECENT_RUN_COUNT = 12
+_HTTP_KINDS = ("slices", "continue", "data_set", "delete_data_set")
+# Only the executable can submit a job with one of these keys.
+_CLIENT_KEYS = {"model_files", "forcing_seed"}
 # The action that races with each run's progress, in turn. Most runs must complete.
 _INTERRUPTIONS = (None, "cancel", None, None, "delete", None, "cancel_last_slice", None, None)
 
@@ -28,11 +32,18 @@ class Session:
 
     http: HttpClient
     command: CommandClient
+    store: StoreClient | None = None
     # Set when no further job may be submitted, and when all clients must return.
     load_ended: threading.Event = dataclasses.field(default_factory=threading.Event)
     clients_stopped: threading.Event = dataclasses.field(default_factory=threading.Event)
     run_ids: list[str] = dataclasses.field(default_factory=list)
     submissions: list[JsonObject] = dataclasses.field(default_factory=list)
+    # The requests that verify each acknowledged continuation.
+    continuations: list[JsonObject] = dataclasses.field(default_factory=list)
+
+    def read_store(self, run: JsonObject) -> None:
+        if self.store:
+            self.store.read_run(run)
 
 
 class Analyst:
@@ -46,10 +57,53 @@ class Analyst:
 
     def run_jobs(self) -> None:
         for job_index, job in enumerate(self._jobs, self._index):
+            data_set = self._import_data_set(job) if "forcing_seed" in job else None
             if submission := self._submit_job(job):
+                if data_set:
+                    self._send_request("delete_data_set", data_set)
                 self._follow_run(submission, _INTERRUPTIONS[job_index % len(_INTERRUPTIONS)])
+            if data_set:
+                self._send_until_answered("delete_data_set", data_set)
+                self._send_until_answered("data_set", data_set)
             if self._session.load_ended.is_set():
                 return
+
+    def _import_data_set(self, job: JsonObject) -> JsonObject | None:
+        """Races a deletion with the first submission, and imports again if the deletion wins."""
+        data_set = self._run_import(job)
+        if data_set is None:
+            return None
+        submission = {"request_id": job["name"], "job": job, "races_deletion": True}
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(self._send_until_answered, "submit", submission)
+            time.sleep(self._generator.uniform(0, 0.3))
+            deletion = self._send_until_answered("delete_data_set", data_set)
+        future.result()
+        return data_set if deletion.result == Result.CONFLICT else self._run_import(job)
+
+    def _run_import(self, job: JsonObject) -> JsonObject | None:
+        name = {"name": job["name"]}
+        response = self._send_until_answered("import", name | {"job": job}).response
+        if "data_set_id" not in response:
+            return None
+        data_set = name | {"data_set_id": response["data_set_id"]}
+        self._send_until_answered("data_set", data_set)
+        return data_set
+
+    def _continue_run(self, run: JsonObject, job: JsonObject) -> None:
+        """Continues a random slice just as the run completes and is thinned."""
+        self._poll_slices(run, job["slices"] - self._generator.randrange(2))
+        name = job["name"] + "-continuation"
+        continuation = {"name": name, "steps": 14, "slices": 2, "model": job["model"]}
+        continuation["predecessor_run_id"] = run["run_id"]
+        continuation["predecessor_slice"] = self._generator.randrange(job["slices"] - 1)
+        submission = self._send_until_answered(
+            "continue", {"request_id": name, "job": continuation}
+        )
+        if submission.is_ok:
+            later_run = {"run_id": submission.response["run_id"]}
+            self._poll_slices(later_run, continuation["slices"] + 1)
+            self._session.continuations.append(later_run | {"recompute": True})
 
     def _submit_job(self, job: JsonObject) -> Operation | None:
         """Races a submission with a duplicate or a conflicting one, and returns the winner."""
@@ -57,7 +111,7 @@ class Analyst:
         jobs = [job, make_conflicting_job(job) if is_conflicting else job]
         requests = [{"request_id": job["name"], "job": candidate} for candidate in jobs]
         # This attempt is abandoned while the node is likely to be processing it.
-        if "model_files" not in job:
+        if not _CLIENT_KEYS & job.keys():
             self._session.http.send_request(
                 "submit", requests[-1], timeout_s=self._generator.uniform(0.002, 0.1)
             )
@@ -77,6 +131,8 @@ class Analyst:
             self._poll_slices(run, slice_count)
             kind = "delete" if interruption == "delete" else "cancel"
             self._send_concurrently([("cancel", run), (kind, run)])
+        elif "keep_every_slices" in job and "peak_current_m_s" in job["model"]:
+            self._continue_run(run, job)
         if interruption != "delete":
             self._watch_run(run)
             self._read_results(run, job)
@@ -117,7 +173,7 @@ class Analyst:
         command = self._session.command
         command.send_request("fetch", run)
         command.send_request("fetch", run | {"step": self._generator.randrange(1, job["steps"])})
-        command.send_request("verify", run)
+        command.send_request("verify", run | {"recompute": "keep_every_slices" in job})
 
     def _send_concurrently(self, requests: list[tuple[str, JsonObject]]) -> list[Operation]:
         with ThreadPoolExecutor(len(requests)) as executor:
@@ -131,8 +187,8 @@ class Analyst:
             time.sleep(_RETRY_INTERVAL_S)
 
     def _send_request(self, kind: str, request: JsonObject) -> Operation:
-        is_command = kind != "slices" and self._generator.random() < _COMMAND_PROBABILITY
-        if is_command or "model_files" in request.get("job", {}):
+        is_command = kind not in _HTTP_KINDS and self._generator.random() < _COMMAND_PROBABILITY
+        if is_command or _CLIENT_KEYS & request.get("job", {}).keys():
             return self._session.command.send_request(kind, request)
         return self._session.http.send_request(kind, request)
 
@@ -150,6 +206,8 @@ def read_random_runs(session: Session, seed: int) -> None:
         run_ids = session.run_ids[-_RECENT_RUN_COUNT:] if is_recent else session.run_ids
         run = {"run_id": generator.choice(run_ids)}
         status = session.http.send_request("status", run)
+        if "delivery" in status.response:
+            session.read_store(run)
         draw = generator.random()
         if draw < 0.02:
             session.http.send_request("list", {})

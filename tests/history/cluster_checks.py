@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 from .operations import JsonObject, Operation, Result
-from .timeline import ABSENT, OUTCOMES, RunTimeline, is_successful
+from .timeline import ABSENT, OUTCOMES, RunTimeline, is_settled, is_successful
 
 Timelines = dict[str, RunTimeline]
 
@@ -39,6 +39,7 @@ def check_request_ids(operations: list[Operation], runs: Timelines) -> Iterator[
         deletion_s = run.get_earliest_deletion_time()
         for attempt in attempts:
             is_refused = attempt.result not in (Result.OK, Result.INDETERMINATE)
+            is_refused &= "races_deletion" not in attempt.request
             if is_refused and attempt.request["job"] == run.job and attempt.end_s < deletion_s:
                 yield f"request_id={request_id}: {attempt.describe()} refused the run's own job"
 
@@ -61,6 +62,7 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
         for operation in operations
         if operation.kind == "cluster" and operation.is_ok
         for node in operation.response["nodes"]
+        if node["role"] == "storage"
     }
     audit_start_s = _get_audit_start_time(operations)
     # Corruption retires a disk if it destroys the disk's ID.
@@ -68,6 +70,8 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
     wipes = [each for each in operations if each.request.get("action") in wiping_actions]
     for run in runs.values():
         for operation, certificate in run.iterate_certificates():
+            if certificate.get("released"):
+                continue
             holders = set(certificate["holders"])
             if operation.start_s < audit_start_s:
                 holders |= {
@@ -89,9 +93,12 @@ def check_disk_copies(operations: list[Operation], runs: Timelines) -> Iterator[
         for run in runs.values():
             if run.get_earliest_deletion_time() < inventory.end_s:
                 continue
+            is_complete = any(each.state == "complete" for each in run.observations)
             for index, certificate in run.get_reported_slices(inventory.start_s).items():
                 digest = certificate["sha256"]
-                if copy_counts[digest] < REQUIRED_COPY_COUNT:
+                if copy_counts[digest] < REQUIRED_COPY_COUNT and not (
+                    is_complete and run.may_release(index)
+                ):
                     yield (
                         f"run_id={run.run_id}: slice_index={index} has"
                         f" copy_count={copy_counts[digest]} at {inventory.start_s:.3f}"
@@ -139,7 +146,7 @@ def check_runs_end(operations: list[Operation], runs: Timelines) -> Iterator[str
         may_have_expired = (
             "retention_days" in run.job and run.get_earliest_deletion_time() < last_request_s
         )
-        if status.state not in OUTCOMES or status.fields["degraded_slice_count"] > 0:
+        if status.state not in OUTCOMES or not is_settled(status.fields):
             yield f"run_id={run.run_id} has the final status {status.fields}"
         elif status.min_saved_count > 0 and not is_fetched and not may_have_expired:
             yield f"run_id={run.run_id} was not fetched in the final audit"

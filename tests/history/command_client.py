@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig
+from .forcing import use_forcing_file
 from .operations import MODES_BY_KIND, HistoryWriter, JsonObject, Operation, Result, read_clock
 from .workload import write_job_file
 
@@ -121,6 +122,9 @@ def _make_arguments(kind: str, request: JsonObject, directory: Path) -> list[obj
     if kind in MODES_BY_KIND:
         options = ["--no-wait"] if kind == "drain" and "no_wait" in request else []
         return ["cluster", kind, request["node"], *options]
+    if kind == "import":
+        job_path = write_job_file(use_forcing_file(request["job"], directory), directory)
+        return ["input", "import", job_path, "--name", request["name"]]
     if kind == "submit":
         return [
             kind,
@@ -129,6 +133,8 @@ def _make_arguments(kind: str, request: JsonObject, directory: Path) -> list[obj
             request["request_id"],
         ]
     arguments = [kind, request["run_id"]]
+    if request.get("recompute"):
+        arguments.append("--recompute")
     if kind == "watch":
         arguments += ["--from-slice", request["from_slice"]]
     if kind == "fetch":
@@ -146,7 +152,9 @@ def _parse_exit(exit_code: int, standard_error: str) -> tuple[Result, JsonObject
 
 
 def _describe_raw_directory(directory: Path) -> JsonObject:
+    indexes = {int(path.stem.removeprefix("slice_")) for path in directory.glob("slice_*.f64")}
     return {
+        "omitted_indexes": sorted(set(range(max(indexes, default=0))) - indexes),
         "file_count": len(list(directory.glob("*"))),
         "has_partial_label": (directory / "PARTIAL").exists(),
         "slice_digests": hash_slice_files(directory),

@@ -19,6 +19,9 @@ _RESULTS_BY_STATUS = {
 }
 _ROUTES = {
     "submit": ("POST", "/v1/runs"),
+    "continue": ("POST", "/v1/runs"),
+    "data_set": ("GET", "/v1/data-sets/{name}?blobs=1"),
+    "delete_data_set": ("DELETE", "/v1/data-sets/{data_set_id}"),
     "list": ("GET", "/v1/runs"),
     "status": ("GET", "/v1/runs/{run_id}"),
     "slices": ("GET", "/v1/runs/{run_id}/slices?from={from_slice}&wait_s={wait_s}"),
@@ -85,7 +88,7 @@ def _make_body(kind: str, request: JsonObject) -> str | None:
     if kind in MODES_BY_KIND:
         fields = {key: value for key, value in request.items() if key != "node"}
         return json.dumps(fields | {"mode": MODES_BY_KIND[kind]})
-    return json.dumps(request) if kind == "submit" else None
+    return json.dumps(request) if kind in ("submit", "continue") else None
 
 
 def _parse_response(kind: str, status: int, body: bytes) -> tuple[Result, JsonObject]:

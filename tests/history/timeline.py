@@ -64,6 +64,13 @@ class RunTimeline:
             if certificate.get("received_s", operation.end_s) < time_s
         }
 
+    def may_release(self, slice_index: int) -> bool:
+        """Returns whether the job's keep_every_slices omits the slice's end state."""
+        end_index = slice_index + 1
+        return bool(
+            end_index % self.job.get("keep_every_slices", 1) and end_index < self.job["slices"]
+        )
+
     def is_deleted(self) -> bool:
         return any(observation.state == ABSENT for observation in self.observations)
 
@@ -87,6 +94,15 @@ def get_run_id(operation: Operation) -> str:
 
 def is_successful(operation: Operation) -> bool:
     return operation.is_ok and operation.response.get("exit_code", 0) == 0
+
+
+def is_settled(status: JsonObject) -> bool:
+    """Returns whether the cluster has no copy, delivery or thinning left to do for the run."""
+    return (
+        not status.get("degraded_slice_count")
+        and status.get("delivery", {"state": "delivered"})["state"] == "delivered"
+        and (status.get("state") != "complete" or status.get("thinned", True))
+    )
 
 
 def build_timelines(operations: list[Operation]) -> dict[str, RunTimeline]:
@@ -139,6 +155,6 @@ def _extract_observations(operation: Operation) -> Iterator[Observation]:
         yield _observe_status(operation, response)
     elif kind == "fetch" and is_successful(operation) and "step" not in operation.request:
         files = response["files"]
-        count = len(files["slice_digests"])
+        count = len(files["slice_digests"]) + len(files["omitted_indexes"])
         state = None if files["has_partial_label"] else "complete"
         yield Observation(operation, end_s, state, count, count)
