@@ -14,11 +14,26 @@ the entry and the record agree if they have one version. Otherwise both rows are
 
 **Cost.** None.
 
-**What remains.** Most bits, such as those of a job's parameters or a version number, occur once on a disk, so the flipped file is one that the release
-could have written. A vote among the holders could decide some of them, but would make the first start wait for all nodes. It was not built.
+**The other bits.** Most bits, such as those of a job's parameters or a certificate, occur once on a disk, so the flipped file is one that the release
+could have written. A vote was first rejected because it seemed to need all nodes. That was wrong: two disks do not get the same flip, so one
+equal copy confirms a row, and only a disagreement needs a third holder.
 
-**Test.** `test_flipped_outcome_bit_of_format_1_does_not_spread` in `tests/upgrade/test_format_upgrade.py`.
-`tests/known_issues/test_stored_formats.py` shows the remainder.
+| Option | Why not |
+|---|---|
+| Compare hashes in every record sync | A permanent cost for one migration, and the flipped holder could answer before it is outvoted |
+| Drop every row that no second disk has | Safe only once all nodes have answered, since a row on an absent majority was acknowledged |
+| Withhold each migrated record until its parts are elected (chosen) | Costs one call per holder and record, once |
+
+Catalog entries spread by gossip before any vote. A flipped high bit of a version would name a register that nobody has. An entry is
+therefore kept only where the same disk's record equals it.
+
+**What cannot be fixed.** Take a row with one copy, and the same disk with one bit of it flipped into another valid value. Some fault-free history
+writes the second disk, and nothing else in the cluster differs, so no algorithm can tell the two apart. With two copies that disagree, the two
+histories "A flipped" and "B flipped" give the same disks. Both cases are now an assumption in docs/guarantees.md. So are two cases that a vote could cover, but
+for which none was built: `cluster recover` on disks of format 1, and disks that formats 2 to 4 migrated. Roster rows are not voted on either.
+
+**Test.** `test_flipped_outcome_bit_of_format_1_does_not_spread` in `tests/upgrade/test_format_upgrade.py`, and
+`test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer`, which flips a different row on each of three disks.
 
 ## A bit that flips in memory
 

@@ -3,7 +3,10 @@
 import contextlib
 import json
 import shutil
+import signal
 import sqlite3
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
@@ -116,3 +119,38 @@ def test_flipped_outcome_bit_of_format_1_does_not_spread(tmp_path, key_prefix, f
                 cluster.make_client(node_index).read_json("status", run_id)["state"] == "complete"
             )
         assert ["run_count=1 " in cluster.read_log(i) for i in range(3)] == [False, False, True]
+
+
+def flip_row_bit(
+    directory: Path, node_index: int, key: str, find_bit_index: Callable[[bytes], int]
+) -> None:
+    path = directory / f"cluster/node-{node_index}/data/metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        query = "SELECT value FROM metadata WHERE key = ?"
+        value = bytearray(database.execute(query, [key.encode()]).fetchone()[0])
+        bit_index = find_bit_index(bytes(value))
+        value[bit_index // 8] ^= 1 << bit_index % 8
+        database.execute("UPDATE metadata SET value = ? WHERE key = ?", [value, key.encode()])
+
+
+def test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer(tmp_path: Path) -> None:
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    status = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"][0]["status"]
+    run_id, name = status["run_id"], status["name"]
+    flip_row_bit(tmp_path, 2, f"record/{run_id}", lambda row: 8 * row.index(name.encode()))
+    # Byte 20 is part of the start state's digest, and byte 19 of a summary is its version.
+    flip_row_bit(tmp_path, 1, f"saved/{run_id}/1", lambda _: 8 * 20)
+    flip_row_bit(tmp_path, 0, f"run/{run_id}", lambda _: 8 * 19 + 6)
+    with start_stored_cluster(tmp_path) as cluster:
+        # The first live holder answers, so each node in turn is absent.
+        for absent_index in range(3):
+            cluster.wait_for_state(run_id, "complete")
+            cluster.signal_node(absent_index, signal.SIGSTOP)
+            try:
+                client = cluster.make_client((absent_index + 1) % 3)
+                assert client.read_json("status", run_id)["name"] == name
+                slices = cluster.list_slices(run_id, (absent_index + 1) % 3)
+            finally:
+                cluster.signal_node(absent_index, signal.SIGCONT)
+            assert faults.find_copies(cluster, slices[1]["start_sha256"])
+        assert ["outvoted" in cluster.read_log(index) for index in range(3)] == [False, True, True]
