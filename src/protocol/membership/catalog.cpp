@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "protocol/membership/messenger.h"
+#include "protocol/membership/run_control.h"
 
 namespace parareal {
 namespace {
@@ -47,6 +48,17 @@ bool Catalog::has_ended(const std::string& run_id) const {
 bool Catalog::is_deleted(const std::string& run_id) const {
   const pb::RunSummary* summary = find(run_id);
   return summary && summary->is_deleted();
+}
+
+bool Catalog::is_held(const std::string& run_id) const {
+  const pb::RunSummary* summary = find(run_id);
+  return summary && parareal::is_held(*summary);
+}
+
+bool Catalog::has_released_checkpoints(const std::string& run_id) const {
+  const pb::RunSummary* summary = find(run_id);
+  return has_ended(run_id) &&
+         (!summary || summary->is_deleted() || summary->state() == pb::RUN_STATE_COMPLETE);
 }
 
 void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {

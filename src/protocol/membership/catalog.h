@@ -30,9 +30,12 @@ class Catalog {
   GossipTable<pb::RunSummary>& get_table() { return table_; }
   const GossipTable<pb::RunSummary>& get_active_table() const { return active_table_; }
   const pb::RunSummary* find(const std::string& run_id) const { return table_.find(run_id); }
-  // On a storage node, both are false for an unknown run.
+  // On a storage node, these are false for an unknown run.
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
+  bool is_held(const std::string& run_id) const;
+  // Whether the run is complete or deleted. A failed or cancelled one keeps them for its retry.
+  bool has_released_checkpoints(const std::string& run_id) const;
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 

@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/part_placement.h"
@@ -77,6 +78,12 @@ const Run::SliceNodes& Run::get_slice_nodes(int slice_index) {
   if (owner_name.empty())
     owner_name = find_slice_owner(context_.membership, run_id_, *definition_, slice_index);
   return entry->second;
+}
+
+pb::Priority Run::get_priority() const {
+  const pb::RunSummary* summary = context_.catalog.find(run_id_);
+  return summary ? parareal::get_priority(*summary, definition_->job())
+                 : definition_->job().priority();
 }
 
 const std::string& Run::get_owner_name(int slice_index) {

@@ -40,6 +40,8 @@ class Run {
   bool has_definition() const { return definition_ != nullptr; }
   std::shared_ptr<const pb::Job> get_job() const { return {definition_, &definition_->job()}; }
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
+  // The current one, which may differ from the job's.
+  pb::Priority get_priority() const;
   const std::string& get_owner_name(int slice_index);
   const std::string& get_placed_name(int slice_index);
   int get_placed_node_count() const { return definition_->placement_size(); }
