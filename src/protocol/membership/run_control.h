@@ -1,5 +1,5 @@
-// A run's current settings: those of its job, unless `update`, `hold` or `release` has changed them.
-// The job itself never changes, since it identifies the run.
+// A run's current settings: those of its job, unless `update`, `hold` or `release` has changed
+// them. The job itself never changes, since it identifies the run.
 #pragma once
 
 #include <cstdint>
