@@ -43,6 +43,9 @@ inline bool has_proved_model(const pb::Problem& problem) {
   return problem.model().name() == kBuiltInModelName;
 }
 
+// Whether the model is an executable whose states and diagnostics are archives of any size.
+inline bool has_command_model(const pb::Problem& problem) { return problem.model().has_command(); }
+
 // Whether an earlier release stored the problem's plug-in by name, and no bundle is attached yet.
 inline bool lacks_bundle(const pb::Problem& problem) {
   return !has_proved_model(problem) && !problem.model().has_bundle();
