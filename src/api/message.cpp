@@ -21,6 +21,8 @@ Response make_error_response(const Error& error) {
       return make_error_response(400, "invalid_argument", error.message);
     case ErrorCode::kUnauthenticated:
       return make_error_response(401, "unauthenticated", error.message);
+    case ErrorCode::kPermissionDenied:
+      return make_error_response(403, "permission_denied", error.message);
     case ErrorCode::kNotFound:
       return make_error_response(404, "not_found", error.message);
     case ErrorCode::kConflict:

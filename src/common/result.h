@@ -23,6 +23,7 @@ enum class ErrorCode {
   kDataLoss = 7,  // Bytes are corrupt or truncated.
   kIo = 8,
   kModelFailure = 9,
+  kPermissionDenied = 10,  // The token is valid, but does not permit the request.
 };
 
 struct Error {

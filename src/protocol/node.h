@@ -52,6 +52,8 @@ class Node {
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   // Call handle_blob_lost first for each input that caused the failure.
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
+  // A worker has written `chunk`. Call it before the event that ends the task.
+  void handle_model_output(const std::string& run_id, const pb::LogChunk& chunk);
 
   // The events of GangEnvironment.
   void handle_gang_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,

@@ -22,6 +22,8 @@ ErrorCode get_error_code(long status_code) {
   switch (status_code) {
     case 401:
       return ErrorCode::kUnauthenticated;
+    case 403:
+      return ErrorCode::kPermissionDenied;
     case 404:
       return ErrorCode::kNotFound;
     case 409:

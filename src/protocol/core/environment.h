@@ -13,6 +13,7 @@
 #include "common/digest.h"
 #include "protocol/client.pb.h"
 #include "protocol/core/gang_environment.h"
+#include "protocol/core/log_store.h"
 
 namespace parareal {
 
@@ -108,6 +109,8 @@ class Environment {
   virtual void cancel_task(TaskId task_id) = 0;
   // Null if this node runs no gangs.
   virtual GangEnvironment* get_gang_environment() { return nullptr; }
+  // Null if this node stores no output of models.
+  virtual LogStore* get_log_store() { return nullptr; }
 
   // Called exactly once for each Node::handle_client_request.
   virtual void send_response(RequestId request_id, pb::ClientResponse response) = 0;
