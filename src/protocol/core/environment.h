@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -73,6 +74,12 @@ class Environment {
   // Applies `writes` atomically, after all earlier ones. Node::handle_metadata_written(batch_id)
   // follows once they are fsynced. A failed write is retried and never acknowledged.
   virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
+  // Returns the rows with this key prefix, as of the acknowledged writes or later ones. Returns
+  // nothing if one of them is unreadable. Unlike the other functions, it may wait for the disk.
+  virtual std::optional<std::map<std::string, std::string>> read_metadata(
+      const std::string& /*key_prefix*/) {
+    return std::nullopt;
+  }
   // Replaces StoredState::member_list, which outlives the disk. May fail silently.
   virtual void store_member_list(MemberList member_list) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
