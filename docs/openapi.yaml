@@ -816,6 +816,7 @@ components:
         tolerance: { type: number, minimum: 0, default: 0.001 }
         schedule: { enum: [throughput, latency], default: throughput }
         priority: { $ref: "#/components/schemas/Priority", default: normal }
+        deadline: { type: string, maxLength: 64, description: "A time stamp with a UTC offset, such as 2030-01-31T07:00:00+01:00." }
         owner: { type: string, maxLength: 200 }
         splitting: { type: boolean, default: true }
         max_gang_size: { type: integer, minimum: 1, maximum: 1000000 }
@@ -882,6 +883,8 @@ components:
         state: { $ref: "#/components/schemas/RunState" }
         error: { $ref: "#/components/schemas/Error", description: If the run failed; cli.md lists the codes. }
         submitted_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        deadline: { type: string, description: "The run's deadline, as a time stamp in UTC." }
+        deadline_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         last_saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         finished_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         expected_finish_at_ms:

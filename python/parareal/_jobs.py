@@ -7,6 +7,7 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
+from datetime import datetime, time, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -19,21 +20,40 @@ _PATH_KEY_PATTERN = re.compile(
 
 def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
     """Returns a copy of plain JSON values, with the default name and owner."""
+    job = dict(job, deadline=format_deadline(job.get("deadline")))
     try:
-        text = json.dumps(dict(job), allow_nan=False, default=_convert_value)
+        text = json.dumps(job, allow_nan=False, default=_convert_value)
     except (TypeError, ValueError) as error:
         raise RefusedError(f"the job has a value that a job file cannot hold: {error}") from error
     document: dict[str, Any] = json.loads(text, object_hook=_omit_null_values)
     return {"name": "python", "owner": _get_user_name()} | document
 
 
+def format_deadline(deadline: object) -> object:
+    """Returns a time stamp for a `datetime`, `time`, `timedelta` or ISO text, else `deadline`."""
+    now = datetime.now()
+    if isinstance(deadline, str) and ":" in deadline:
+        with contextlib.suppress(ValueError):
+            parse = datetime.fromisoformat if "-" in deadline[:5] else time.fromisoformat
+            deadline = parse(deadline)
+    if isinstance(deadline, time):
+        today = datetime.combine(datetime.now(deadline.tzinfo), deadline)
+        deadline = today + timedelta(days=today.timestamp() <= now.timestamp())
+    if isinstance(deadline, timedelta):
+        deadline = now.astimezone() + deadline
+    if isinstance(deadline, datetime):
+        return deadline.astimezone().isoformat(timespec="seconds")
+    return deadline
+
+
 def needs_executable(job: Mapping[str, Any]) -> bool:
-    """Whether the job refers to files or to an earlier run, or is an ensemble."""
+    """Whether the job refers to files, an earlier run or the local time, or is an ensemble."""
     model = job.get("model")
     has_files = isinstance(model, dict) and (
         "inputs" in model or "region" in model or isinstance(model.get("source"), str)
     )
-    return has_files or "continue_from" in job or "ensemble" in job
+    is_deadline_unresolved = "T" not in str(job.get("deadline", "T"))  # Such as "8h".
+    return has_files or is_deadline_unresolved or "continue_from" in job or "ensemble" in job
 
 
 def names_plugin(job: Mapping[str, Any]) -> bool:

@@ -6,6 +6,7 @@
 
 #include "job/bundle_json.h"
 #include "job/certificate_json.h"
+#include "job/deadline.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "protocol/core/node_config.h"
@@ -103,6 +104,10 @@ json format_run(const pb::RunStatus& run) {
                    {"error_bound", run.error_bound()},
                    {"work_ratio", run.work_ratio()},
                    {"degraded_slice_count", run.degraded_slice_count()}});
+  if (run.deadline_at_ms() > 0) {
+    document["deadline"] = format_deadline(run.deadline_at_ms());
+    document["deadline_at_ms"] = run.deadline_at_ms();
+  }
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
   if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();

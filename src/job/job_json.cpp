@@ -14,6 +14,7 @@
 #include "common/limits.h"
 #include "job/bundle_json.h"
 #include "job/data_set_name.h"
+#include "job/deadline.h"
 #include "job/delivery_target.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
@@ -294,6 +295,7 @@ Result<pb::Job> parse_job(const json& document) {
   read_problem(reader, *job.mutable_problem());
   job.set_priority(static_cast<pb::Priority>(
       reader.get_choice("priority", kPriorityNames, pb::PRIORITY_NORMAL)));
+  job.set_deadline_at_ms(read_deadline_at_ms(reader));
   job.set_owner(reader.get_text("owner", kMaxNameSizeBytes, ""));
   // An explicit 0 is refused: in a pb::Job it means "keep", the opposite of what it reads as.
   job.set_retention_days(
@@ -346,6 +348,7 @@ json format_job(const pb::Job& job) {
   if (problem.is_splitting_disabled()) document["splitting"] = false;
   if (!problem.cpu_class().empty()) document["cpu_class"] = problem.cpu_class();
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
+  if (job.deadline_at_ms() > 0) document["deadline"] = format_deadline(job.deadline_at_ms());
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (!job.deliver_to().empty()) document["deliver_to"] = job.deliver_to();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());

@@ -58,7 +58,7 @@ Result<nlohmann::json> convert_to_json(const toml::node& node, const std::string
     return make_error(ErrorCode::kInvalidArgument, "{}={} is invalid; expected a finite number",
                       key, number->get());
   }
-  if (key.ends_with("start_date")) {
+  if (key.ends_with("start_date") || key.ends_with("deadline")) {
     std::ostringstream text;
     text << toml::node_view<const toml::node>(node);
     return nlohmann::json(text.str());

@@ -1,7 +1,7 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
-#include "cli/support/deadline.h"
+#include "job/deadline.h"
 
 namespace parareal::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/jobs/job_file.h"
 #include "cli/jobs/submission.h"
 #include "cli/support/console.h"
-#include "cli/support/deadline.h"
+#include "job/deadline.h"
 #include "job/scheme_json.h"
 
 namespace parareal::cli {

@@ -7,6 +7,7 @@
 #include "cli/jobs/job_inheritance.h"
 #include "cli/jobs/resubmission.h"
 #include "cli/jobs/stored_input_report.h"
+#include "job/deadline.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
@@ -36,6 +37,17 @@ Result<std::vector<std::string>> validate_job(ModelRules& rules, const json& giv
   return warnings;
 }
 
+// Replaces a local time or a duration by the time stamp that nodes take.
+Result<void> resolve_deadline(std::time_t now, json& document) {
+  if (!document.contains("deadline")) return {};
+  json& value = document["deadline"];
+  const Result<std::time_t> deadline_s =
+      parse_deadline(value.is_string() ? value.get<std::string>() : value.dump(), now, "deadline");
+  RETURN_IF_ERROR(deadline_s);
+  value = format_deadline(1000 * *deadline_s);
+  return {};
+}
+
 }  // namespace
 
 Result<void> apply_file_defaults(const fs::path& path, json& document) {
@@ -49,6 +61,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
                                                           const std::string& request_id,
                                                           const json& varied_keys, LoadedJob& job) {
   RETURN_IF_ERROR(apply_file_defaults(path, document));
+  RETURN_IF_ERROR(resolve_deadline(start_time_s_, document));
   const json given_document = document;
   RETURN_IF_ERROR(read_model_source(document, path.parent_path(), job));
   const Result<ContinuationSource> source = parse_continuation_source(document, path.parent_path());

@@ -6,6 +6,7 @@
 //   4. Parse and validate the whole job.
 #pragma once
 
+#include <ctime>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -40,6 +41,7 @@ class JobResolver {
   ModelRules& get_rules(const nlohmann::json& model_table);
 
   Connection& connection_;
+  std::time_t start_time_s_ = std::time(nullptr);  // All jobs count `deadline` from this time.
   InputCache inputs_;
   std::map<nlohmann::json, std::unique_ptr<ModelRules>> rules_;  // By model.name.
 };

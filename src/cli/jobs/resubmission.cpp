@@ -9,6 +9,7 @@ using nlohmann::json;
 
 Digest compute_overrides_digest(json document, const json& given_document) {
   document.erase("inherits_edges");
+  document.erase("deadline");
   // Without the predecessor, omitted edges are those of the submitted run, which may have set them.
   if (given_document.contains(json::json_pointer("/model/inputs/boundary_temperature/edges")))
     document["overrides_edges"] = true;

@@ -31,6 +31,9 @@ std::string serialize_submitted_fields(const pb::Job& job,
   const pb::Problem& original = job.problem();
   pb::Job copy = job;
   pb::Problem& problem = *copy.mutable_problem();
+  // A client resolves "07:00" or "8h" anew in each attempt.
+  copy.clear_deadline_at_ms();
+  copy.clear_is_deadline_infeasible();
   copy.clear_predecessor_run_id();
   copy.clear_awaits_predecessor();
   copy.clear_inherited_error_bound();

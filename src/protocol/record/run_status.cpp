@@ -100,6 +100,8 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_name(job.name());
   status.set_owner(job.owner());
   status.set_priority(job.priority());
+  status.set_deadline_at_ms(job.deadline_at_ms());
+  status.set_is_deadline_infeasible(job.is_deadline_infeasible());
   status.set_state(value.summary().state());
   status.set_predecessor_run_id(job.predecessor_run_id());
   *status.mutable_data_set_ids() = job.data_set_ids();

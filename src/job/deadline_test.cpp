@@ -1,10 +1,10 @@
-#include "cli/support/deadline.h"
+#include "job/deadline.h"
 
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 
-namespace parareal::cli {
+namespace parareal {
 namespace {
 
 constexpr std::time_t kHour = 3600;
@@ -20,6 +20,20 @@ class DeadlineTest : public testing::Test {
 TEST_F(DeadlineTest, TimeOfDayIsItsNextOccurrence) {
   EXPECT_EQ(*parse_deadline("23:00", kNow), kNow + kHour);
   EXPECT_EQ(*parse_deadline("7:00", kNow), kNow + 9 * kHour);
+}
+
+TEST_F(DeadlineTest, JobKeyNeedsUtcOffset) {
+  const auto read_key = [](const nlohmann::json& value) {
+    const nlohmann::json job{{"deadline", value}};
+    JsonReader reader(job, "the job");
+    const int64_t deadline_at_ms = read_deadline_at_ms(reader);
+    return reader.get_result() ? deadline_at_ms : -1;
+  };
+  EXPECT_EQ(read_key("2030-01-01T22:00:00.250+01:00"), 1000 * kNow);
+  EXPECT_EQ(read_key(format_deadline(1000 * kNow)), 1000 * kNow);
+  for (const char* text : {"07:00", "8h", "2030-01-01T22:00", "1960-01-01T22:00Z", ""})
+    EXPECT_EQ(read_key(text), -1) << text;
+  EXPECT_EQ(read_key(kNow), -1);
 }
 
 TEST_F(DeadlineTest, DateAndTimeAreLocalWithoutOffset) {
@@ -39,4 +53,4 @@ TEST_F(DeadlineTest, AmbiguousOrImpossibleTextIsRefused) {
 }
 
 }  // namespace
-}  // namespace parareal::cli
+}  // namespace parareal
