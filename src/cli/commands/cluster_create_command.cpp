@@ -86,7 +86,10 @@ struct ClusterCreateCommand {
     for (const fs::path& path : paths) {
       Result<DaemonConfig> config = read_daemon_config(path);
       RETURN_IF_ERROR(config);
-      configs.push_back(*std::move(config));
+      if (config->node.role == pb::NODE_ROLE_STORAGE) configs.push_back(*std::move(config));
+    }
+    if (configs.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "every configuration has role=compute; expected at least one storage node");
     }
     for (const std::string& address : configs.front().node.seed_addresses) {
       for (const DaemonConfig& config : configs) {

@@ -34,6 +34,10 @@ std::vector<std::string> FailureSweep::list_responsive_names() const {
   return names;
 }
 
+bool FailureSweep::has_swept_recently() const {
+  return !context_.runtime.has_elapsed(swept_at_, kSurvivorContactTime);
+}
+
 std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   const Runtime& runtime = context_.runtime;
   std::erase_if(contact_times_, [&](const auto& entry) {
@@ -43,7 +47,7 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   const bool is_sweeping = pause == Duration(0) && last_contact_time_ != kDistantPast &&
                            !context_.membership.is_isolated() && !find_gap(1).empty();
   if (is_sweeping) swept_at_ = runtime.get_time();
-  const bool should_probe = !runtime.has_elapsed(swept_at_, kSurvivorContactTime) &&
+  const bool should_probe = has_swept_recently() &&
                             runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
   std::vector<const pb::Member*> members;
   if (is_sweeping) {
@@ -56,15 +60,29 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
     probe_times_.clear();
   }
   if (!should_probe) return {};
-  // The survivors show that this node's own link works, and replace its dead neighbours.
-  const std::vector<std::string> names = list_responsive_names();
-  auto contact_count =
-      std::ranges::count_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
-  for (const std::string& name : names) {
-    if (!neighbours_.contains(name) && contact_count++ < kMinContactCount)
-      members.push_back(context_.membership.find(name));
-  }
+  add_survivors(members);
   return members;
+}
+
+// They show that this node's own link works, and replace its dead neighbours.
+void FailureSweep::add_survivors(std::vector<const pb::Member*>& members) {
+  std::vector<std::string> names = list_responsive_names();
+  const size_t neighbour_count = std::erase_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
+  if (neighbour_count >= kMinContactCount) return;
+  const size_t missing_count = kMinContactCount - neighbour_count;
+  for (const std::string& name : names | std::views::take(missing_count)) {
+    members.push_back(context_.membership.find(name));
+  }
+  // A sweep finds only survivors that are near on the ring, among which a rumor needs many hops.
+  std::vector<const pb::Member*> candidates = context_.membership.get_nodes();
+  std::erase_if(candidates, [&](const pb::Member* member) {
+    return member->process().is_suspected() || member == &context_.membership.get_self();
+  });
+  for (size_t count = 0; count < missing_count && !candidates.empty(); ++count) {
+    const auto candidate = candidates.begin() + context_.runtime.pick_index(candidates.size());
+    members.push_back(*candidate);
+    candidates.erase(candidate);
+  }
 }
 
 void FailureSweep::check_timeouts(const std::vector<const pb::Member*>& probed_members) {

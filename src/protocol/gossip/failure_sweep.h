@@ -20,10 +20,12 @@ class FailureSweep {
   // The unsuspected nodes that have just sent a heartbeat, neighbours or not. After a mass failure
   // they are the only ones that a rumor reaches.
   std::vector<std::string> list_responsive_names() const;
+  bool has_swept_recently() const;
   // Returns the nodes that must get a heartbeat now. `pause` is as in Neighbours::handle_tick.
   std::vector<const pb::Member*> handle_tick(Duration pause);
 
  private:
+  void add_survivors(std::vector<const pb::Member*>& members);
   void check_timeouts(const std::vector<const pb::Member*>& probed_members);
   bool is_silent(const std::string& name) const;
   // The unsuspected successors before the first one that is not silent.

@@ -319,7 +319,8 @@ void Gossip::pull_tables(const std::string& address) {
   const auto handle_reply = [this, address](const pb::Envelope* reply) {
     pulling_addresses_.erase(address);
     if (!reply) return;
-    merge_rumors(*reply, /*should_spread=*/false);
+    // In a mass failure, many rumors end at dead nodes.
+    merge_rumors(*reply, /*should_spread=*/failure_sweep_.has_swept_recently());
     if (is_damaged_member_) merged_names_.insert(reply->sender().name());
     if (!reply->rumors().has_joined()) return;
     context_.settled_roster.adopt(reply->rumors().settled_roster());

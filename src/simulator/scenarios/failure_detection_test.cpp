@@ -45,10 +45,10 @@ INSTANTIATE_TEST_SUITE_P(HundredNodes, MassFailureTest,
                          testing::Combine(testing::Values(100), testing::Values(1, 2, 5, 20, 67),
                                           testing::Values(pb::NODE_ROLE_STORAGE,
                                                           pb::NODE_ROLE_COMPUTE)));
-// Each takes minutes and several GB.
+// Each takes about 40 s.
 INSTANTIATE_TEST_SUITE_P(DISABLED_ThousandNodes, MassFailureTest,
                          testing::Combine(testing::Values(1000),
-                                          testing::Values(1, 5, 20, 100, 667),
+                                          testing::Values(1, 2, 5, 10, 20, 30, 50, 70, 100, 200, 333, 667),
                                           testing::Values(pb::NODE_ROLE_COMPUTE)));
 
 TEST_P(MassFailureTest, EverySurvivorKnowsAllDeathsWithinFifteenSeconds) {
