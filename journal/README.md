@@ -46,6 +46,8 @@ open ones.
 | [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
 | [founding-and-recovery](founding-and-recovery.md) | Who may start a cluster, and how does one continue after a lost majority or a restore? |
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk, or the loss of many machines? |
+| [node-roles](node-roles.md) | How are compute nodes kept out of every quorum, and forgotten without tombstones? |
+| [mass-failure-detection](mass-failure-detection.md) | How do a few survivors find a thousand deaths within 15 s? |
 | [removal-fence](removal-fence.md) | When may a node leave, and what orders the changes of its mode? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |

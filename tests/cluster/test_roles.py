@@ -152,3 +152,17 @@ def test_old_and_cloned_caches_join_a_recovered_cluster(
     cluster.run("verify", cluster.complete_run(make_job(steps=2000)), "--serial")
     make_client(cluster, "b").run("verify", run_id)
     assert "outdated" not in list_members(cluster)
+
+
+def test_create_and_recover_take_no_data_from_a_compute_node(
+    client: Client, tmp_path: Path
+) -> None:
+    paths = {role: tmp_path / f"{role}.toml" for role in ("compute", "storage")}
+    for role, path in paths.items():
+        path.write_text(format_toml({"name": role, "role": role, "data_directory": role}))
+    refusal = client.run("cluster", "create", paths["compute"], exit_code=2)
+    assert "at least one storage node" in refusal.stderr
+    assert client.read_json("cluster", "create", *paths.values())["first_node"] == "storage"
+    refusal = client.run("cluster", "recover", paths["compute"], exit_code=2)
+    assert "skipping the compute node" in refusal.stderr
+    assert not (tmp_path / "compute").exists()

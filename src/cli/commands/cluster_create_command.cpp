@@ -89,7 +89,8 @@ struct ClusterCreateCommand {
       if (config->node.role == pb::NODE_ROLE_STORAGE) configs.push_back(*std::move(config));
     }
     if (configs.empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "every configuration has role=compute; expected at least one storage node");
+      return make_error(ErrorCode::kInvalidArgument,
+                        "every configuration has role=compute; expected at least one storage node");
     }
     for (const std::string& address : configs.front().node.seed_addresses) {
       for (const DaemonConfig& config : configs) {

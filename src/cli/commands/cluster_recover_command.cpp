@@ -102,7 +102,9 @@ class ClusterRecoverCommand {
       const Result<DaemonConfig> config = read_daemon_config(path);
       RETURN_IF_ERROR(config);
       if (config->node.role == pb::NODE_ROLE_COMPUTE) {
-        print_note(fmt::format("skipping the compute node {}; restart it with the new cluster_id, or without that key", config->node.name));
+        print_note(fmt::format(
+            "skipping the compute node {}; restart it with the new cluster_id, or without that key",
+            config->node.name));
         continue;
       }
       const auto& [data_directory, first_config] =

@@ -47,8 +47,8 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
   const bool is_sweeping = pause == Duration(0) && last_contact_time_ != kDistantPast &&
                            !context_.membership.is_isolated() && !find_gap(1).empty();
   if (is_sweeping) swept_at_ = runtime.get_time();
-  const bool should_probe = has_swept_recently() &&
-                            runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
+  const bool should_probe =
+      has_swept_recently() && runtime.restart_if_elapsed(probed_at_, kRetryPeriod);
   std::vector<const pb::Member*> members;
   if (is_sweeping) {
     if (should_probe && find_gap(window_size_ + 1).size() > window_size_)
@@ -67,7 +67,8 @@ std::vector<const pb::Member*> FailureSweep::handle_tick(Duration pause) {
 // They show that this node's own link works, and replace its dead neighbours.
 void FailureSweep::add_survivors(std::vector<const pb::Member*>& members) {
   std::vector<std::string> names = list_responsive_names();
-  const size_t neighbour_count = std::erase_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
+  const size_t neighbour_count =
+      std::erase_if(names, std::bind_front(&Neighbours::contains, &neighbours_));
   if (neighbour_count >= kMinContactCount) return;
   const size_t missing_count = kMinContactCount - neighbour_count;
   for (const std::string& name : names | std::views::take(missing_count)) {

@@ -48,7 +48,8 @@ INSTANTIATE_TEST_SUITE_P(HundredNodes, MassFailureTest,
 // Each takes about 40 s.
 INSTANTIATE_TEST_SUITE_P(DISABLED_ThousandNodes, MassFailureTest,
                          testing::Combine(testing::Values(1000),
-                                          testing::Values(1, 2, 5, 10, 20, 30, 50, 70, 100, 200, 333, 667),
+                                          testing::Values(1, 2, 5, 10, 20, 30, 50, 70, 100, 200,
+                                                          333, 667),
                                           testing::Values(pb::NODE_ROLE_COMPUTE)));
 
 TEST_P(MassFailureTest, EverySurvivorKnowsAllDeathsWithinFifteenSeconds) {
