@@ -3,10 +3,11 @@
 import re
 import resource
 import signal
+from collections.abc import Callable
 
 import pytest
 from support import faults
-from support.harness import poll_until, wait_until
+from support.harness import Cluster, poll_until, wait_until
 from support.model_builders import compile_library
 from support.outdated_roster import grow_without_first_node
 from support.run_records import wait_until_idle
@@ -38,6 +39,24 @@ def test_removal_is_acknowledged_only_once_a_majority_has_stored_it(start_cluste
     faults.wipe_disk(cluster, 4)
     cluster.start_nodes()
     wait_until(lambda: get_member(cluster, 3)["mode"] == "removed")
+
+
+def test_several_nodes_are_drained_and_resumed_together(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    names = ["node-3", "node-4"]
+    assert "node-9" in cluster.run("cluster", "drain", *names, "node-9", exit_code=2).stderr
+    assert get_member(cluster, 3)["mode"] == "active"
+    assert cluster.read_json_lines("cluster", "drain", *names) == [
+        {"name": name, "mode": "draining", "drained": True} for name in names
+    ]
+    kill_nodes(cluster, 3, 4)
+    for event in cluster.get_accepted_events(run_id):
+        assert len(set(faults.find_copies(cluster, event["sha256"])) - {3, 4}) >= 2
+    cluster.run("cluster", "resume", *names)
+    wait_until(lambda: all(get_member(cluster, index)["mode"] == "active" for index in (3, 4)))
 
 
 def test_invalid_additional_name_changes_no_mode(start_cluster):

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
 #include "protocol/client/mode_outcome.h"
 
@@ -32,28 +33,48 @@ class CopyProgress {
   Stopwatch time_since_change_;
 };
 
-Result<nlohmann::json> get_drain_status(ClusterClient& client, const std::string& name) {
-  return client.call("GET", fmt::format("/v1/nodes/{}/drain", escape_url_component(name)));
+// A node hashes its data only while it is asked, so all are asked together.
+Result<std::vector<nlohmann::json>> get_drain_statuses(ClusterClient& client,
+                                                       const std::vector<std::string>& names) {
+  constexpr int kMaxConcurrentRequestCount = 32;
+  std::vector<nlohmann::json> statuses(names.size());
+  const auto read_status = [&](int index) -> Result<void> {
+    Result<nlohmann::json> status =
+        client.call("GET", fmt::format("/v1/nodes/{}/drain", escape_url_component(names[index])));
+    RETURN_IF_ERROR(status);
+    statuses[index] = *std::move(status);
+    return {};
+  };
+  const int count = static_cast<int>(names.size());
+  RETURN_IF_ERROR(run_in_parallel(count, std::min(count, kMaxConcurrentRequestCount), read_status));
+  return statuses;
 }
 
-Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& name,
+Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::vector<std::string>& names,
                                      double timeout_s) {
   // A roster that has just changed needs more votes until it has settled.
   constexpr double kSettlingTimeoutS = 10;
   for (CopyProgress progress;;) {
-    const Result<nlohmann::json> status = get_drain_status(client, name);
-    RETURN_IF_ERROR(status);
-    const double elapsed_s =
-        progress.record_remaining_count(status->at("reference_count").get<int64_t>() +
-                                        status->at("unverified_count").get<int64_t>());
-    if (status->at("safe_to_stop") == true) return {};
-    const nlohmann::json& obstacle = status->at("obstacle");
-    const bool needs_operator =
-        obstacle.at("code") == "majority_needed" || obstacle.at("code") == "not_draining";
-    if (elapsed_s > timeout_s || (needs_operator && elapsed_s > kSettlingTimeoutS)) {
-      return make_error(ErrorCode::kResourceExhausted,
-                        "{} is not safe to stop after {:.0f} s without progress: {}", name,
-                        elapsed_s, obstacle.at("message").get<std::string>());
+    Result<std::vector<nlohmann::json>> statuses = get_drain_statuses(client, names);
+    RETURN_IF_ERROR(statuses);
+    std::erase_if(*statuses, [](const auto& status) { return status.at("safe_to_stop") == true; });
+    int64_t remaining_count = 0;
+    for (const nlohmann::json& status : *statuses) {
+      remaining_count += status.at("reference_count").get<int64_t>() +
+                         status.at("unverified_count").get<int64_t>();
+    }
+    const double elapsed_s = progress.record_remaining_count(remaining_count);
+    if (statuses->empty()) return {};
+    for (const nlohmann::json& status : *statuses) {
+      const nlohmann::json& obstacle = status.at("obstacle");
+      const bool needs_operator =
+          obstacle.at("code") == "majority_needed" || obstacle.at("code") == "not_draining";
+      if (elapsed_s > timeout_s || (needs_operator && elapsed_s > kSettlingTimeoutS)) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "{} is not safe to stop after {:.0f} s without progress: {}",
+                          status.at("name").get<std::string>(), elapsed_s,
+                          obstacle.at("message").get<std::string>());
+      }
     }
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
   }
@@ -100,31 +121,31 @@ int64_t parse_remaining_count(const Error& error) {
 
 struct NodeModeCommand {
   Connection connection;
-  std::string node_name;
+  std::vector<std::string> node_names;
 
   void add_options(Command& command) {
-    command.add_required("NODE", node_name, "Node name, as `cluster status` shows it");
+    command.add_required("NODE", node_names, "Node names, as `cluster status` shows them");
     connection.add_cluster_options(command);
   }
 
-  Result<nlohmann::json> set_mode(const std::string& mode) {
+  // All nodes get the mode in one change, so that no data moves from one of them to another.
+  Result<void> set_mode(const std::string& mode) {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    RETURN_IF_ERROR((*client)->retry_on_nodes([&](const std::string& url) -> Result<void> {
+    return (*client)->retry_on_nodes([&](const std::string& url) -> Result<void> {
       const Result<nlohmann::json> cluster = (*client)->call_node(url, "GET", "/v1/cluster");
       RETURN_IF_ERROR(cluster);
-      const Result<nlohmann::json> versions = select_mode_versions(*cluster, {node_name});
+      const Result<nlohmann::json> versions = select_mode_versions(*cluster, node_names);
       RETURN_IF_ERROR(versions);
-      const auto response = request_mode(**client, url, {node_name}, mode, *versions);
+      const auto response = request_mode(**client, url, node_names, mode, *versions);
       return response ? Result<void>() : make_mismatch_retryable(response.error());
-    }));
-    return nlohmann::json{{"name", node_name}, {"mode", mode}};
+    });
   }
 
   Result<ExitCode> set_and_print_mode(const std::string& mode) {
-    const Result<nlohmann::json> response = set_mode(mode);
-    RETURN_IF_ERROR(response);
-    print_result(*response, fmt::format("{} is {}", node_name, mode));
+    RETURN_IF_ERROR(set_mode(mode));
+    for (const std::string& name : node_names)
+      print_result({{"name", name}, {"mode", mode}}, fmt::format("{} is {}", name, mode));
     return ExitCode::kSuccess;
   }
 };
@@ -142,11 +163,12 @@ struct DrainCommand : NodeModeCommand {
 
   Result<ExitCode> execute() {
     if (returns_at_once) return set_and_print_mode("draining");
-    Result<nlohmann::json> response = set_mode("draining");
-    RETURN_IF_ERROR(response);
-    RETURN_IF_ERROR(wait_until_safe_to_stop(**connection.get_client(), node_name, stall_timeout_s));
-    (*response)["drained"] = true;
-    print_result(*response, node_name + " is drained and safe to stop");
+    RETURN_IF_ERROR(set_mode("draining"));
+    RETURN_IF_ERROR(wait_until_safe_to_stop(**connection.get_client(), node_names, stall_timeout_s));
+    for (const std::string& name : node_names) {
+      print_result({{"name", name}, {"mode", "draining"}, {"drained", true}},
+                   name + " is drained and safe to stop");
+    }
     return ExitCode::kSuccess;
   }
 };
@@ -230,8 +252,8 @@ class RemoveCommand {
 }  // namespace
 
 void add_node_mode_commands(Command& parent) {
-  parent.add_command<DrainCommand>("drain", "Move a node's work and data to the others");
-  parent.add_command<ResumeCommand>("resume", "Return a drained node to service");
+  parent.add_command<DrainCommand>("drain", "Move the nodes' work and data to the others");
+  parent.add_command<ResumeCommand>("resume", "Return drained nodes to service");
   parent.add_command<RemoveCommand>("remove", "Retire nodes and their disks permanently");
 }
 
