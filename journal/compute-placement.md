@@ -20,6 +20,7 @@ The wrong guess was that uneven ownership would slow unsplit runs:
 | Small night | No roles | 5 storage nodes | Half replaced | And a third lost at 900 s |
 |---|---|---|---|---|
 | `--mixed` | 1.179 | 1.181 | 1.204 | 1.228 |
+| `--mixed` at full length, with the loss at 3,600 s | 1.157 | 1.158 | 1.164 | 1.174 |
 | `--no-splitting` | 1.514 | 1.504 | 1.594 | 1.737 |
 | One unsplit latency run | 3.616 | 3.622 | | |
 
@@ -59,9 +60,11 @@ With `--nodes 100 --slots 1,2,4,9 --speed-spread 3 --step-cost-us 2160000`, gang
 | 5 storage nodes with slots | 1.335 | 1.294 | 1.352 |
 | The same, with transfers free of CPU time | | | 1.284 |
 | The same, with links of 10 Gbit/s | | | 1.281 |
-| 5 storage nodes without slots | | | 1.263 |
+| 5 storage nodes without slots | 1.286 | 1.281 | 1.263 |
 | With slots, half replaced | 1.393 | | |
 | And a third lost at 900 s | 1.514 | | |
+| Without slots, half replaced | 1.373 | | |
+| And a third lost at 900 s | 1.448 | | |
 
 That misses the target of 2%. A storage node's transfers apparently delay its tiles, and with them whole gangs. Leaving such slots out automatically
 needs the ledger to know which runs have no other node, and was not built. Give storage nodes 0 slots beside a large fleet.
