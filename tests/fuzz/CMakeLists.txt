@@ -24,5 +24,6 @@ if(PARAREAL_SANITIZERS MATCHES "fuzzer")
   target_sources(frame_fuzzer PRIVATE ${source_directory}/transport/address.cpp
                                       ${source_directory}/transport/frame.cpp)
   target_sources(config_fuzzer PRIVATE ${source_directory}/transport/address.cpp
-                                       ${source_directory}/daemon/daemon_config.cpp)
+                                       ${source_directory}/daemon/daemon_config.cpp
+                                       ${source_directory}/delivery/store_config.cpp)
 endif()

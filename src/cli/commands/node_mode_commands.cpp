@@ -164,7 +164,8 @@ struct DrainCommand : NodeModeCommand {
   Result<ExitCode> execute() {
     if (returns_at_once) return set_and_print_mode("draining");
     RETURN_IF_ERROR(set_mode("draining"));
-    RETURN_IF_ERROR(wait_until_safe_to_stop(**connection.get_client(), node_names, stall_timeout_s));
+    RETURN_IF_ERROR(
+        wait_until_safe_to_stop(**connection.get_client(), node_names, stall_timeout_s));
     for (const std::string& name : node_names) {
       print_result({{"name", name}, {"mode", "draining"}, {"drained", true}},
                    name + " is drained and safe to stop");

@@ -144,20 +144,22 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
   const auto must_leave = [&](const GangMemberAddress& member) {
     return std::ranges::count(ready_members, member.member_id, &GangMemberAddress::member_id) == 0;
   };
-  if (should_hedge() && std::ranges::any_of(members_, must_leave)) return true;
+  const bool has_leaving_member = std::ranges::any_of(members_, must_leave);
+  if (has_leaving_member && should_hedge()) return true;
 
   const double size = get_size();
   const double new_size = std::ssize(ready_members);
   const Duration elapsed_time = get_elapsed_time();
   const Duration remaining_time = estimate_remaining_time();
   const Runtime& runtime = context_.runtime;
+  // Others await the slot of that member, even if the gang gains more slots than it releases.
+  if (has_leaving_member && must_shrink_now &&
+      remaining_time > runtime.get_duration(kMaxUrgentWait))
+    return true;
   // Until the end of the task, the gang makes full use of the slots that it must release.
   if (new_size <= size) {
-    const bool has_just_started =
-        resize_count_ < kMaxFreeResizeCount &&
-        elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8);
-    return has_just_started ||
-           (must_shrink_now && remaining_time > runtime.get_duration(kMaxUrgentWait));
+    return resize_count_ < kMaxFreeResizeCount &&
+           elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8);
   }
   if (new_size < kMinResizeFactor * size || recruiter_.has_pending_members()) return false;
   // A restart loses the task's work so far, and waiting idles the new slots.

@@ -88,12 +88,16 @@ class ResumeTest : public testing::TestWithParam<std::tuple<MethodCase, bool>> {
     }
   }
 
-  // No further slice is saved until the next call.
-  void block_reports(bool is_blocked) {
+  // Keeps the run from completing until the next call. An owner that holds the record reports its
+  // slice without the network, so the pushes to later slices are dropped too.
+  void block_saving(bool is_blocked) {
     if (!is_blocked) return cluster_.get_network().set_filter({});
-    cluster_.get_network().set_filter([](const NetworkMessage& message) {
-      return !parse_envelope(message).record_report().has_saved_slice();
-    });
+    cluster_.get_network().set_filter(
+        [saved_count = saved_.accepted_count()](const NetworkMessage& message) {
+          const pb::Envelope envelope = parse_envelope(message);
+          return !envelope.record_report().has_saved_slice() &&
+                 !(envelope.has_slice_push() && envelope.slice_index() > saved_count);
+        });
   }
 
   Scenario scenario_;
@@ -125,7 +129,7 @@ TEST_P(ResumeTest, LossOfConsecutiveOwnersRepeatsOnlySlicesWithoutACopy) {
 
 TEST_P(ResumeTest, DrainMovesTheCheckpoints) {
   wait_until_saved(13);
-  block_reports(true);
+  block_saving(true);
   const std::set<std::string> names = list_latest_owners();
   for (const std::string& name : names)
     cluster_.execute_request(make_mode_request(name, pb::NODE_MODE_DRAINING));
@@ -139,14 +143,14 @@ TEST_P(ResumeTest, DrainMovesTheCheckpoints) {
   wait_until_saved(13);
   destroy_nodes(names);
   lose_all_unsaved_work();
-  block_reports(false);
+  block_saving(false);
   scenario_.wait_until_complete();
   EXPECT_THAT(repeated_indexes_, IsEmpty());
 }
 
 TEST_P(ResumeTest, RepairRestoresTheCopiesOfACheckpoint) {
   wait_until_saved(13);
-  block_reports(true);
+  block_saving(true);
   scenario_.get_loop().run_for(1min);
   wait_until_saved(13);
   for (const pb::NodeReference& copy : saved_.slices().rbegin()->output_copies()) {
@@ -154,7 +158,7 @@ TEST_P(ResumeTest, RepairRestoresTheCopiesOfACheckpoint) {
     scenario_.get_loop().run_for(30s);
   }
   lose_all_unsaved_work();
-  block_reports(false);
+  block_saving(false);
   scenario_.wait_until_complete();
   EXPECT_THAT(repeated_indexes_, IsEmpty());
 }
@@ -258,13 +262,13 @@ TEST_P(LongRunResumeTest, CheckpointsExpireDuringTheRunOrAtItsEnd) {
   const pb::Checkpoint early_checkpoint = saved_.slices(10).checkpoint();
   const pb::Checkpoint lasting_checkpoint = saved_.slices(15).checkpoint();
   wait_until_saved(100);
-  block_reports(true);
+  block_saving(true);
   scenario_.get_loop().run_for(30s);
   EXPECT_FALSE(saved_.slices(10).has_checkpoint());
   EXPECT_EQ(count_files(early_checkpoint), 0);
   EXPECT_EQ(count_files(lasting_checkpoint), 2);
   EXPECT_EQ(count_files(saved_.slices(90).checkpoint()), 2);
-  block_reports(false);
+  block_saving(false);
   const pb::RunStatus status = scenario_.wait_until_complete();
   EXPECT_TRUE(std::ranges::none_of(status.slices(), &pb::SavedSlice::has_checkpoint));
   scenario_.get_loop().run_for(30s);
