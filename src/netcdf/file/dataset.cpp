@@ -12,8 +12,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "netcdf/file/classic_format.h"
 #include "netcdf/file/text.h"
+#include "netcdf_library/classic_format.h"
 
 namespace parareal::netcdf {
 namespace {

@@ -5,39 +5,16 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
 #include <fstream>
-#include <functional>
 #include <sstream>
 #include <vector>
 
 #include "common/cpu_time.h"
+#include "common/process_list.h"
 #include "host/channel.h"
 
 namespace parareal {
 namespace {
-
-std::vector<pid_t> list_thread_ids(pid_t process_id) {
-  std::vector<pid_t> thread_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error),
-       end;
-       !error && thread != end; thread.increment(error)) {
-    thread_ids.push_back(std::stoi(thread->path().filename()));
-  }
-  return thread_ids;
-}
-
-// Visits each process before it lists that process's children.
-void visit_descendants(pid_t process_id, const std::function<void(pid_t)>& visit) {
-  for (const pid_t thread_id : list_thread_ids(process_id)) {
-    std::ifstream children(fmt::format("/proc/{}/task/{}/children", process_id, thread_id));
-    for (pid_t child_id = 0; children >> child_id;) {
-      visit(child_id);
-      visit_descendants(child_id, visit);
-    }
-  }
-}
 
 // Sums fields of /proc/PID/FILE_NAME, whose indexes start after any command name. Returns 0 if the
 // process has ended.
@@ -85,10 +62,9 @@ bool is_model_stopped(pid_t worker_id) {
   bool follows_host = false;
   bool is_stopped = false;
   visit_descendants(worker_id, [&](pid_t process_id) {
-    std::string line;
-    std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
-    is_stopped |= follows_host && line.substr(line.rfind(')') + 1).starts_with(" T");
-    follows_host = line.starts_with(fmt::format("{} ({})", process_id, host::kHostProcessName));
+    const ProcessStatus status = read_process_status(process_id);
+    is_stopped |= follows_host && status.is_stopped;
+    follows_host = status.name == host::kHostProcessName;
   });
   return is_stopped;
 }

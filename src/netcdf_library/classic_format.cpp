@@ -1,12 +1,12 @@
-#include "netcdf/file/classic_format.h"
-
-#include <netcdf.h>
+#include "netcdf_library/classic_format.h"
 
 #include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <optional>
 #include <vector>
+
+#include "netcdf_library/lazy_library.h"
 
 namespace parareal::netcdf {
 namespace {

@@ -1,0 +1,112 @@
+#include "restart/canonical_file.h"
+
+#include <hdf5.h>
+
+#include <numeric>
+
+#include "common/test_directory.h"
+#include "restart/file_comparison.h"
+#include "restart/testing/test_files.h"
+
+namespace parareal::restart {
+namespace {
+
+class CanonicalFileTest : public testing::Test {
+ protected:
+  std::filesystem::path get_path(const char* name) const { return directory_.get_path() / name; }
+  static std::string read_canonical_content(const LaunchFile& file) {
+    EXPECT_EQ(get_error_message(canonicalize_file(file, list_default_volatile_attributes())), "");
+    return read_content(file);
+  }
+
+  const TemporaryDirectory directory_;
+};
+
+TEST_F(CanonicalFileTest, StampsOfAnyLengthGiveEqualBytesInTheSameFormat) {
+  for (const int mode : kAllModes) {
+    SeriesContent content{.times = {1, 2}, .temperatures = {3, 4}, .step_count = 5, .mode = mode};
+    content.attributes = {{"history", "Friday"}, {"title", "kept text"}};
+    const LaunchFile file = write_series_file(get_path("a"), content);
+    const std::string signature = read_content(file).substr(0, 4);
+    const std::string bytes = read_canonical_content(file);
+    EXPECT_TRUE(bytes.starts_with(signature));
+    EXPECT_NE(bytes.find("kept text"), std::string::npos);
+    EXPECT_EQ(bytes.find("Friday"), std::string::npos);
+    EXPECT_TRUE(read_canonical_content(file) == bytes);
+
+    content.attributes["history"] = std::string(5000, 'x');
+    LaunchFile other = write_series_file(get_path("b"), content);
+    other.name = file.name;
+    EXPECT_EQ(*compare_states({&file, 1}, {&other, 1}, {}), "");
+    EXPECT_TRUE(read_canonical_content(other) == bytes);
+    content.temperatures[1] += 1e-15;
+    EXPECT_FALSE(read_canonical_content(write_series_file(other.path, content)) == bytes);
+  }
+}
+
+LaunchFile write_grouped_file(const std::filesystem::path& path, const std::string& stamp) {
+  int file_id = 0;
+  int group_id = 0;
+  int dimension_ids[3] = {};
+  int field_id = 0;
+  int label_id = 0;
+  require_success(nc_create(path.c_str(), NC_NETCDF4, &file_id));
+  require_success(nc_def_dim(file_id, "time", NC_UNLIMITED, &dimension_ids[0]));
+  require_success(nc_def_grp(file_id, "ocean", &group_id));
+  require_success(nc_def_dim(group_id, "y", 701, &dimension_ids[1]));
+  require_success(nc_def_dim(group_id, "x", 803, &dimension_ids[2]));
+  require_success(nc_def_var(group_id, "field", NC_FLOAT, 3, dimension_ids, &field_id));
+  const size_t chunk_shape[] = {1, 100, 300};
+  require_success(nc_def_var_chunking(group_id, field_id, NC_CHUNKED, chunk_shape));
+  require_success(nc_def_var_deflate(group_id, field_id, 1, 1, 1));
+  require_success(nc_def_var_fletcher32(group_id, field_id, 1));
+  require_success(nc_def_var_endian(group_id, field_id, NC_ENDIAN_BIG));
+  require_success(nc_put_att_text(group_id, field_id, "history", stamp.size(), stamp.data()));
+  require_success(nc_put_att_text(group_id, NC_GLOBAL, "uuid", stamp.size(), stamp.data()));
+  require_success(nc_def_var(file_id, "label", NC_STRING, 1, dimension_ids, &label_id));
+  const size_t start[] = {0, 0, 0};
+  const size_t count[] = {2, 701, 803};
+  std::vector<float> values(2 * 701 * 803);
+  std::iota(values.begin(), values.end(), 0.0F);
+  require_success(nc_put_vara_float(group_id, field_id, start, count, values.data()));
+  const char* labels[] = {"", "second"};
+  require_success(nc_put_vara_string(file_id, label_id, start, count, labels));
+  require_success(nc_close(file_id));
+  return {"grouped.nc", path};
+}
+
+TEST_F(CanonicalFileTest, KeepsGroupsStringsAndCompression) {
+  const LaunchFile file = write_grouped_file(get_path("a"), "9:59");
+  const LaunchFile other = write_grouped_file(get_path("b"), "10:00:00 tomorrow");
+  const std::string bytes = read_canonical_content(file);
+  EXPECT_EQ(*compare_states({&file, 1}, {&other, 1}, {}), "");
+  EXPECT_LT(bytes.size(), file_size(other.path) * 1.1);
+  EXPECT_TRUE(read_canonical_content(other) == bytes);
+}
+
+TEST_F(CanonicalFileTest, LeavesOtherFilesUnchanged) {
+  for (const char* content : {"", "CDF", "history = Friday\n"}) {
+    EXPECT_EQ(read_canonical_content(write_text_file(get_path("a"), content)), content);
+  }
+}
+
+TEST_F(CanonicalFileTest, DoesNotReadTheFilesThatAnHdf5FileNames) {
+  const LaunchFile outside = write_text_file(get_path("outside"), "outside text");
+  const LaunchFile file = write_series_file(get_path("a"), {.mode = NC_NETCDF4});
+  const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT);
+  const hsize_t size_bytes = 12;
+  const hid_t space = H5Screate_simple(1, &size_bytes, nullptr);
+  const hid_t properties = H5Pcreate(H5P_DATASET_CREATE);
+  H5Pset_external(properties, outside.path.c_str(), 0, size_bytes);
+  ASSERT_GE(H5Dclose(H5Dcreate2(root, "external", H5T_NATIVE_UCHAR, space, H5P_DEFAULT, properties,
+                                H5P_DEFAULT)),
+            0);
+  H5Pclose(properties);
+  H5Sclose(space);
+  H5Fclose(root);
+  const std::string bytes = read_content(file);
+  EXPECT_TRUE(read_canonical_content(file) == bytes);
+}
+
+}  // namespace
+}  // namespace parareal::restart

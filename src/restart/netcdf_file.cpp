@@ -1,0 +1,243 @@
+#include "restart/netcdf_file.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "common/file.h"
+#include "netcdf_library/classic_format.h"
+#include "netcdf_library/lazy_library.h"
+
+namespace parareal::restart {
+namespace {
+
+constexpr size_t kBlockValueCount = size_t{1} << 19;
+
+enum class Format { kOther, kClassic, kHdf5 };
+
+Result<Format> identify_format(const std::filesystem::path& path) {
+  const Result<FileDescriptor> descriptor = open_file(path, O_RDONLY | O_NOFOLLOW);
+  RETURN_IF_ERROR(descriptor);
+  std::array<char, 8> bytes{};
+  if (!read_exactly(descriptor->get(), std::as_writable_bytes(std::span(bytes)))) {
+    if (errno == ENODATA) return Format::kOther;
+    return make_errno_error("read", path);
+  }
+  const std::string_view signature(bytes.data(), bytes.size());
+  if (signature == "\x89HDF\r\n\x1a\n") return Format::kHdf5;
+  for (const char* prefix : {"CDF\x01", "CDF\x02", "CDF\x05"}) {
+    if (signature.starts_with(prefix)) return Format::kClassic;
+  }
+  return Format::kOther;
+}
+
+// Returns 1, which ends H5Lvisit, for a link or a dataset that can name another file.
+herr_t find_external_reference(hid_t group, const char* name, const H5L_info_t* link, void*) {
+  if (link->type != H5L_TYPE_HARD) return 1;
+  const hid_t object = H5Oopen(group, name, H5P_DEFAULT);
+  if (object < 0) return -1;
+  bool is_external = false;
+  if (H5Iget_type(object) == H5I_DATASET) {
+    const hid_t properties = H5Dget_create_plist(object);
+    is_external =
+        H5Pget_external_count(properties) != 0 || H5Pget_layout(properties) == H5D_VIRTUAL;
+    H5Pclose(properties);
+  }
+  H5Oclose(object);
+  return is_external ? 1 : 0;
+}
+
+// This process is outside the model's sandbox, so it must not read the files that an HDF5 file
+// names. NetCDF writes no such reference.
+Result<bool> has_external_references(const LaunchFile& file) {
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  herr_t status = -1;
+  if (root >= 0) {
+    status = H5Lvisit(root, H5_INDEX_NAME, H5_ITER_NATIVE, find_external_reference, nullptr);
+    H5Fclose(root);
+  }
+  if (status < 0) {
+    return make_error(ErrorCode::kModelFailure,
+                      "{} is a truncated or damaged NetCDF-4 file; expected the model to close it",
+                      file.name);
+  }
+  return status > 0;
+}
+
+NetcdfVariable inquire_variable(int group_id, int variable_id, const std::string& prefix,
+                                std::span<const int> unlimited_ids) {
+  char name[NC_MAX_NAME + 1] = "";
+  nc_inq_varname(group_id, variable_id, name);
+  NetcdfVariable variable{.group_id = group_id, .id = variable_id, .name = prefix + name};
+  nc_inq_vartype(group_id, variable_id, &variable.type);
+  for (const int dimension_id : list_ids([&](int* count, int* ids) {
+         nc_inq_var(group_id, variable_id, nullptr, nullptr, count, ids, nullptr);
+       })) {
+    size_t length = 0;
+    nc_inq_dim(group_id, dimension_id, name, &length);
+    if (variable.shape.empty()) {
+      variable.has_records = std::ranges::count(unlimited_ids, dimension_id) > 0;
+      variable.first_dimension_name = name;
+    }
+    variable.shape.push_back(length);
+  }
+  int storage = NC_CONTIGUOUS;
+  std::vector<size_t> chunk_shape(variable.shape.size());
+  nc_inq_var_chunking(group_id, variable_id, &storage, chunk_shape.data());
+  if (storage == NC_CHUNKED) {
+    variable.chunk_shape = chunk_shape;
+    nc_set_var_chunk_cache(group_id, variable_id, kChunkCacheSizeBytes, 7, 1);
+  }
+  return variable;
+}
+
+}  // namespace
+
+Result<void> check_read_status(int status, std::string_view subject) {
+  if (status == NC_NOERR) return {};
+  return make_error(ErrorCode::kModelFailure, "cannot read {}: {}", subject, nc_strerror(status));
+}
+
+size_t Hyperslab::count_values() const {
+  return std::accumulate(count.begin(), count.end(), size_t{1}, std::multiplies());
+}
+
+Hyperslab NetcdfVariable::get_extent() const { return {std::vector<size_t>(shape.size()), shape}; }
+
+Hyperslab NetcdfVariable::get_record(size_t record_index) const {
+  Hyperslab record = get_extent();
+  record.start[0] = record_index;
+  record.count[0] = 1;
+  return record;
+}
+
+bool NetcdfVariable::is_numeric() const { return type != NC_CHAR && type != NC_STRING; }
+
+Result<void> NetcdfVariable::visit_blocks(
+    const Hyperslab& region, const std::function<Result<void>(const Hyperslab&)>& visit) const {
+  if (region.count_values() == 0) return {};
+  const size_t rank = shape.size();
+  Hyperslab block{region.start, chunk_shape.empty() ? std::vector<size_t>(rank, 1) : chunk_shape};
+  for (size_t axis = rank; axis-- > 0;) {
+    const size_t factor = std::max<size_t>(1, kBlockValueCount / block.count_values());
+    block.count[axis] = std::min(region.count[axis], block.count[axis] * factor);
+  }
+  const std::vector<size_t> block_shape = block.count;
+  const auto get_end = [&region](size_t axis) { return region.start[axis] + region.count[axis]; };
+  while (true) {
+    for (size_t axis = 0; axis < rank; ++axis) {
+      block.count[axis] = std::min(block_shape[axis], get_end(axis) - block.start[axis]);
+    }
+    RETURN_IF_ERROR(visit(block));
+    size_t axis = rank;
+    while (axis > 0 && (block.start[axis - 1] += block_shape[axis - 1]) >= get_end(axis - 1)) {
+      --axis;
+      block.start[axis] = region.start[axis];
+    }
+    if (axis == 0) return {};
+  }
+}
+
+// The buffers start as zeros, which the library leaves in place of unwritten values without fill.
+Result<std::string> NetcdfVariable::read_bytes(const Hyperslab& block) const {
+  const auto read_into = [&](void* values) {
+    return check_read_status(
+        nc_get_vara(group_id, id, block.start.data(), block.count.data(), values), name);
+  };
+  std::string bytes;
+  if (type == NC_STRING) {
+    std::vector<char*> strings(block.count_values());
+    RETURN_IF_ERROR(read_into(static_cast<void*>(strings.data())));
+    for (const char* text : strings) bytes.append(text == nullptr ? "" : text).push_back('\0');
+    nc_free_string(strings.size(), strings.data());
+    return bytes;
+  }
+  size_t value_size_bytes = 0;
+  nc_inq_type(group_id, type, nullptr, &value_size_bytes);
+  bytes.resize(block.count_values() * value_size_bytes);
+  RETURN_IF_ERROR(read_into(bytes.data()));
+  return bytes;
+}
+
+Result<std::vector<double>> NetcdfVariable::read_numbers(const Hyperslab& block) const {
+  std::vector<double> values(block.count_values());
+  RETURN_IF_ERROR(check_read_status(
+      nc_get_vara_double(group_id, id, block.start.data(), block.count.data(), values.data()),
+      name));
+  return values;
+}
+
+Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
+  std::unique_ptr<NetcdfFile> netcdf;
+  if (!file.type.empty()) return netcdf;
+  const Result<Format> format = identify_format(file.path);
+  RETURN_IF_ERROR(format);
+  if (*format == Format::kOther) return netcdf;
+  RETURN_IF_ERROR(load_netcdf_library());
+  if (*format == Format::kHdf5) {
+    const Result<bool> has_references = has_external_references(file);
+    RETURN_IF_ERROR(has_references);
+    if (*has_references) return netcdf;
+  }
+  // nc_open takes a name with "://" for a URL, and a canonical path has no empty component.
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(file.path, error);
+  int id = 0;
+  size_t buffer_size_bytes = kClassicBufferSizeBytes;
+  RETURN_IF_ERROR(
+      check_read_status(nc__open(path.c_str(), NC_NOWRITE, &buffer_size_bytes, &id), file.name));
+  netcdf.reset(new NetcdfFile(id));
+  const uintmax_t size_bytes = std::filesystem::file_size(path, error);
+  if (const uint64_t expected_size_bytes = netcdf::compute_minimum_classic_size_bytes(id, path);
+      size_bytes < expected_size_bytes) {
+    return make_error(ErrorCode::kModelFailure,
+                      "{} is truncated: it has {} bytes; expected at least {}", file.name,
+                      size_bytes, expected_size_bytes);
+  }
+  int is_netcdf = 1;
+  // Version 4.9.0 computes _IsNetcdf4=0 for some of its own files.
+  if (*format == Format::kHdf5 &&
+      nc_inq_attlen(id, NC_GLOBAL, "_NCProperties", nullptr) != NC_NOERR) {
+    nc_get_att_int(id, NC_GLOBAL, "_IsNetcdf4", &is_netcdf);
+  }
+  netcdf->add_group(id, "", {});
+  if (is_netcdf == 0 || netcdf->has_user_types_) netcdf.reset();
+  return netcdf;
+}
+
+NetcdfFile::~NetcdfFile() { nc_close(id_); }
+
+void NetcdfFile::add_group(int group_id, const std::string& prefix,
+                           std::vector<int> unlimited_ids) {
+  group_ids_.push_back(group_id);
+  has_user_types_ |= !list_ids(std::bind_front(nc_inq_typeids, group_id)).empty();
+  std::ranges::copy(list_ids(std::bind_front(nc_inq_unlimdims, group_id)),
+                    std::back_inserter(unlimited_ids));
+  for (const int variable_id : list_ids(std::bind_front(nc_inq_varids, group_id))) {
+    variables_.push_back(inquire_variable(group_id, variable_id, prefix, unlimited_ids));
+  }
+  for (const int child_id : list_ids(std::bind_front(nc_inq_grps, group_id))) {
+    char name[NC_MAX_NAME + 1] = "";
+    nc_inq_grpname(child_id, name);
+    add_group(child_id, prefix + name + "/", unlimited_ids);
+  }
+}
+
+const NetcdfVariable* NetcdfFile::find_variable(std::string_view name) const {
+  const auto variable = std::ranges::find(variables_, name, &NetcdfVariable::name);
+  return variable == variables_.end() ? nullptr : &*variable;
+}
+
+std::vector<std::string> list_attribute_names(int group_id, int variable_id) {
+  std::vector<std::string> names;
+  char name[NC_MAX_NAME + 1];
+  while (nc_inq_attname(group_id, variable_id, static_cast<int>(names.size()), name) == NC_NOERR) {
+    names.emplace_back(name);
+  }
+  return names;
+}
+
+}  // namespace parareal::restart

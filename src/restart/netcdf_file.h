@@ -1,0 +1,90 @@
+// The stored values of a NetCDF file that a model has written, without unpacking or masking. The
+// library is not thread-safe, so no other thread may use it meanwhile.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "restart/launch_file.h"
+
+namespace parareal::restart {
+
+// Blocks consist of whole chunks, and each variable has its own cache until the file is closed.
+inline constexpr size_t kChunkCacheSizeBytes = size_t{64} << 10;
+inline constexpr size_t kClassicBufferSizeBytes = size_t{64} << 10;
+
+// Converts the library's status. Any failure to read is the model's.
+Result<void> check_read_status(int status, std::string_view subject);
+
+struct Hyperslab {
+  std::vector<size_t> start;
+  std::vector<size_t> count;
+
+  size_t count_values() const;
+};
+
+struct NetcdfVariable {
+  Hyperslab get_extent() const;
+  // Requires `has_records`.
+  Hyperslab get_record(size_t record_index) const;
+  bool is_numeric() const;
+  // Divides `region` into blocks of a few MiB, or of one chunk if that is larger.
+  Result<void> visit_blocks(const Hyperslab& region,
+                            const std::function<Result<void>(const Hyperslab&)>& visit) const;
+  // In the machine's byte order. Each string ends with a zero byte.
+  Result<std::string> read_bytes(const Hyperslab& block) const;
+  Result<std::vector<double>> read_numbers(const Hyperslab& block) const;
+
+  int group_id;
+  int id;
+  std::string name;  // With its groups, as in "ocean/temp".
+  int type = 0;
+  std::vector<size_t> shape{};
+  std::vector<size_t> chunk_shape{};  // Empty if it is not chunked.
+  bool has_records = false;           // Its first dimension is unlimited.
+  std::string first_dimension_name{};
+};
+
+class NetcdfFile {
+ public:
+  // Returns null for another format. That includes any file with a declared type, HDF5 that
+  // NetCDF has not written, and NetCDF-4 with user-defined types.
+  static Result<std::unique_ptr<NetcdfFile>> open(const LaunchFile& file);
+  NetcdfFile(const NetcdfFile&) = delete;
+  ~NetcdfFile();
+
+  int get_id() const { return id_; }
+  // A parent precedes its children.
+  const std::vector<int>& get_group_ids() const { return group_ids_; }
+  const std::vector<NetcdfVariable>& get_variables() const { return variables_; }
+  const NetcdfVariable* find_variable(std::string_view name) const;
+
+ private:
+  explicit NetcdfFile(int id) : id_(id) {}
+  void add_group(int group_id, const std::string& prefix, std::vector<int> unlimited_ids);
+
+  const int id_;
+  std::vector<int> group_ids_;
+  std::vector<NetcdfVariable> variables_;
+  bool has_user_types_ = false;
+};
+
+// `variable_id` may be NC_GLOBAL.
+std::vector<std::string> list_attribute_names(int group_id, int variable_id);
+
+// Calls a function such as nc_inq_grps, first for the count and then for the IDs.
+template <typename Inquire>
+std::vector<int> list_ids(const Inquire& inquire) {
+  int count = 0;
+  inquire(&count, nullptr);
+  std::vector<int> ids(count);
+  if (count > 0) inquire(&count, ids.data());
+  return ids;
+}
+
+}  // namespace parareal::restart

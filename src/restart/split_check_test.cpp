@@ -1,0 +1,130 @@
+#include "restart/split_check.h"
+
+#include <cmath>
+
+#include "common/test_directory.h"
+#include "restart/canonical_file.h"
+#include "restart/testing/test_files.h"
+
+namespace parareal::restart {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+// Its state grows by 1 in each step. It writes means of the state, whose sums it does not restart.
+class SplitCheckTest : public testing::Test {
+ protected:
+  Result<LaunchFiles> run_model(const LaunchRequest& request) {
+    launched_steps_.emplace_back(request.start_step, request.end_step);
+    double value = request.previous ? std::stod(read_content(request.previous->state[0])) : 0;
+    if (request.start_step % restart_period_ != 0) value += 2e-4;
+    SeriesContent means{.step_count = static_cast<int>(request.end_step - request.start_step),
+                        .time_name = time_name_};
+    means.attributes[stamp_name_] = std::to_string(launched_steps_.size());
+    std::string table;
+    double sum = 0;
+    for (int64_t step = request.start_step + 1; step <= request.end_step; ++step) {
+      sum += ++value;
+      if (step % averaging_period_ != 0) continue;
+      means.times.push_back(step);
+      means.temperatures.push_back(std::exchange(sum, 0) / averaging_period_);
+      table += fmt::format("{}\n", means.temperatures.back());
+    }
+    LaunchFiles files{{write_text_file(request.directory / "state", std::to_string(value))}, {}};
+    if (table.empty()) return files;
+    const auto path =
+        request.directory / fmt::format("means_{}", has_step_in_name_ ? request.start_step : 0);
+    files.outputs = {is_netcdf_ ? write_series_file(path, means) : write_text_file(path, table)};
+    files.outputs[0].pattern = "means_*";
+    RETURN_IF_ERROR(canonicalize_file(files.outputs[0], list_default_volatile_attributes()));
+    return files;
+  }
+
+  // Returns the refusal.
+  std::string check_boundaries(const std::vector<int64_t>& boundary_steps) {
+    const TemporaryDirectory directory;
+    options_.boundary_steps = boundary_steps;
+    launched_steps_.clear();
+    const Result<SplitCheckResult> result = check_split(
+        options_, directory.get_path(), std::bind_front(&SplitCheckTest::run_model, this));
+    if (result) {
+      EXPECT_EQ(std::stod(read_content(result->first_slice.state[0])),
+                boundary_steps[1] - boundary_steps[0]);
+    }
+    return get_error_message(result);
+  }
+
+  SplitCheckOptions options_{.boundary_steps = {},
+                             .output_patterns = {"means_*"},
+                             .launch_dependent_variables = {"step_count"}};
+  int restart_period_ = 1;
+  int averaging_period_ = 1;
+  bool is_netcdf_ = true;
+  bool has_step_in_name_ = false;
+  const char* time_name_ = "time";
+  const char* stamp_name_ = "history";
+  std::vector<std::pair<int64_t, int64_t>> launched_steps_;
+};
+
+TEST_F(SplitCheckTest, AcceptsAlignedBoundariesAfterTwoSlices) {
+  restart_period_ = 2;
+  averaging_period_ = 5;
+  EXPECT_EQ(check_boundaries({0, 10, 20, 30, 41}), "");
+  EXPECT_THAT(launched_steps_, ElementsAre(Pair(0, 10), Pair(10, 20), Pair(0, 20), Pair(10, 20)));
+}
+
+TEST_F(SplitCheckTest, FindsAnInexactRestartAtALateBoundary) {
+  restart_period_ = 2;
+  EXPECT_THAT(check_boundaries({0, 10, 20, 30, 41, 52}),
+              AllOf(HasSubstr("changes the model's state"), HasSubstr("steps 10 and 11"),
+                    HasSubstr("step_multiple")));
+}
+
+TEST_F(SplitCheckTest, FindsABoundaryInsideAnAveragingPeriod) {
+  averaging_period_ = 4;
+  EXPECT_THAT(check_boundaries({0, 10, 20, 30}),
+              AllOf(HasSubstr("changes the model's outputs"), HasSubstr("step_multiple"),
+                    HasSubstr("'temperature' differs by up to 4.8 at time=12")));
+}
+
+TEST_F(SplitCheckTest, ContinuesUntilAMeanOverSeveralSlicesIsWritten) {
+  averaging_period_ = 40;
+  EXPECT_THAT(check_boundaries({0, 10, 20, 30, 40, 50}),
+              AllOf(HasSubstr("steps 0 to 40 with 3 restarts"), HasSubstr("at time=40")));
+  EXPECT_THAT(check_boundaries({0, 10, 20}), HasSubstr("\"means_*\" matches no file"));
+}
+
+TEST_F(SplitCheckTest, MatchesRecordsWithoutTimesInFilesOfOtherNames) {
+  has_step_in_name_ = true;
+  time_name_ = "clock";
+  averaging_period_ = 4;
+  EXPECT_EQ(check_boundaries({0, 12, 24}), "");
+  EXPECT_THAT(check_boundaries({0, 10, 20}), HasSubstr("in record 2"));
+}
+
+TEST_F(SplitCheckTest, ConcatenatesOtherOutputs) {
+  is_netcdf_ = false;
+  averaging_period_ = 4;
+  EXPECT_EQ(check_boundaries({0, 12, 24}), "");
+  EXPECT_THAT(check_boundaries({0, 10, 20}), HasSubstr("changes the model's outputs"));
+}
+
+TEST_F(SplitCheckTest, NamesAVariableThatDependsOnTheLaunch) {
+  options_.launch_dependent_variables = {};
+  EXPECT_THAT(check_boundaries({0, 10, 20}),
+              AllOf(HasSubstr("'step_count' differs"), HasSubstr("launch_dependent_variables")));
+}
+
+TEST_F(SplitCheckTest, NamesAnUndeclaredStampEvenOfASingleSlice) {
+  stamp_name_ = "written_at";
+  for (const std::vector<int64_t>& steps : {std::vector<int64_t>{0, 10}, {0, 10, 20}}) {
+    EXPECT_THAT(check_boundaries(steps), AllOf(HasSubstr("attribute 'written_at' differs"),
+                                               HasSubstr("model.volatile_attributes")));
+  }
+}
+
+}  // namespace
+}  // namespace parareal::restart

@@ -1,0 +1,138 @@
+#include "restart/value_comparison.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "netcdf_library/lazy_library.h"
+#include "restart/binary_file.h"
+
+namespace parareal::restart {
+namespace {
+
+class DifferenceSummary {
+ public:
+  void add_values(std::span<const double> values, std::span<const double> reference_values) {
+    for (size_t index = 0; index < std::min(values.size(), reference_values.size()); ++index) {
+      max_difference_ =
+          std::fmax(max_difference_, std::abs(values[index] - reference_values[index]));
+    }
+  }
+  std::string describe() const {
+    return max_difference_ > 0 ? fmt::format("differs by up to {:.2g}", max_difference_)
+                               : "differs";
+  }
+
+ private:
+  double max_difference_ = 0;
+};
+
+int64_t get_size_bytes(const LaunchFile& file) {
+  std::error_code error;
+  return static_cast<int64_t>(std::filesystem::file_size(file.path, error));
+}
+
+std::string read_attribute_bytes(int group_id, int variable_id, const char* name) {
+  nc_type type = NC_NAT;
+  size_t length = 0;
+  nc_inq_att(group_id, variable_id, name, &type, &length);
+  std::string bytes;
+  if (type == NC_STRING) {
+    std::vector<char*> strings(length);
+    nc_get_att_string(group_id, variable_id, name, strings.data());
+    for (const char* text : strings) bytes.append(text == nullptr ? "" : text).push_back('\0');
+    nc_free_string(length, strings.data());
+  } else {
+    size_t value_size_bytes = 0;
+    nc_inq_type(group_id, type, nullptr, &value_size_bytes);
+    bytes.resize(length * value_size_bytes);
+    nc_get_att(group_id, variable_id, name, bytes.data());
+  }
+  return bytes;
+}
+
+std::map<std::string, std::string> read_attributes(const NetcdfFile& file) {
+  std::map<std::string, std::string> attributes;
+  const auto add_attributes = [&](int group_id, int variable_id, const std::string& owner_name) {
+    for (const std::string& name : list_attribute_names(group_id, variable_id)) {
+      attributes[fmt::format("{}:{}", owner_name, name)] +=
+          read_attribute_bytes(group_id, variable_id, name.c_str());
+    }
+  };
+  for (const int group_id : file.get_group_ids()) add_attributes(group_id, NC_GLOBAL, "");
+  for (const NetcdfVariable& variable : file.get_variables()) {
+    add_attributes(variable.group_id, variable.id, variable.name);
+  }
+  return attributes;
+}
+
+}  // namespace
+
+Result<std::string> compare_bytes(std::span<const LaunchFile> parts, const LaunchFile& reference) {
+  std::optional<int64_t> first_offset;
+  DifferenceSummary summary;
+  int64_t part_offset = 0;
+  for (const LaunchFile& part : parts) {
+    RETURN_IF_ERROR(
+        visit_file_blocks(part, [&](std::string_view bytes, int64_t offset) -> Result<void> {
+          const Result<std::string> reference_bytes =
+              read_file_range(reference, part_offset + offset, bytes.size());
+          RETURN_IF_ERROR(reference_bytes);
+          if (bytes == *reference_bytes) return {};
+          const auto* position = std::ranges::mismatch(bytes, *reference_bytes).in1;
+          first_offset = first_offset.value_or(part_offset + offset + (position - bytes.begin()));
+          if (reference.type.empty()) return {};
+          summary.add_values(decode_values(bytes, reference.type),
+                             decode_values(*reference_bytes, reference.type));
+          return {};
+        }));
+    part_offset += get_size_bytes(part);
+  }
+  if (const int64_t size_bytes = get_size_bytes(reference); part_offset != size_bytes) {
+    return fmt::format("has {} bytes instead of {}", part_offset, size_bytes);
+  }
+  if (!first_offset) return std::string();
+  return fmt::format("{}, from byte {} on", summary.describe(), *first_offset);
+}
+
+Result<std::string> compare_hyperslabs(const NetcdfVariable& variable, const Hyperslab& region,
+                                       const NetcdfVariable& reference,
+                                       const Hyperslab& reference_region) {
+  if (variable.type != reference.type) return std::string("has another type");
+  if (region.count != reference_region.count) {
+    return fmt::format("has the shape {} instead of {}", region.count, reference_region.count);
+  }
+  bool is_different = false;
+  DifferenceSummary summary;
+  RETURN_IF_ERROR(variable.visit_blocks(region, [&](const Hyperslab& block) -> Result<void> {
+    Hyperslab reference_block = block;
+    for (size_t axis = 0; axis < block.start.size(); ++axis) {
+      reference_block.start[axis] += reference_region.start[axis] - region.start[axis];
+    }
+    const Result<std::string> bytes = variable.read_bytes(block);
+    RETURN_IF_ERROR(bytes);
+    const Result<std::string> reference_bytes = reference.read_bytes(reference_block);
+    RETURN_IF_ERROR(reference_bytes);
+    if (*bytes == *reference_bytes) return {};
+    is_different = true;
+    if (!variable.is_numeric()) return {};
+    const Result<std::vector<double>> values = variable.read_numbers(block);
+    RETURN_IF_ERROR(values);
+    const Result<std::vector<double>> reference_values = reference.read_numbers(reference_block);
+    RETURN_IF_ERROR(reference_values);
+    summary.add_values(*values, *reference_values);
+    return {};
+  }));
+  return is_different ? summary.describe() : std::string();
+}
+
+std::string find_different_attribute(const NetcdfFile& file, const NetcdfFile& reference) {
+  std::vector<std::pair<std::string, std::string>> differences;
+  std::ranges::set_symmetric_difference(read_attributes(file), read_attributes(reference),
+                                        std::back_inserter(differences));
+  return differences.empty() ? "" : differences.front().first;
+}
+
+}  // namespace parareal::restart
