@@ -7,6 +7,8 @@ info:
     another node; every request is safe to repeat. Later versions may add response fields.
     Every GET operation also answers HEAD.
     A request with the header `Parareal-Cluster-Id` gets 503 from a node of any other cluster.
+    `x-access` is the lowest role that may call an operation: viewer, analyst, owner (the analyst
+    who owns the run or data set in the path) or operator. Any lower role gets 403.
 servers:
   - url: http://127.0.0.1:7401
 security:
@@ -47,6 +49,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
+      x-access: viewer
       summary: The members, as this node sees them.
       responses:
         "200":
@@ -56,6 +59,7 @@ paths:
   /v1/cluster/demand:
     get:
       operationId: getDemand
+      x-access: viewer
       summary: The solve slots that the queue can use, whatever the cluster has at present.
       parameters:
         - name: deadline_at_ms
@@ -83,6 +87,7 @@ paths:
       - { name: node_name, in: path, required: true, schema: { type: string } }
     put:
       operationId: setNodeMode
+      x-access: operator
       summary: Drains, reactivates or permanently removes a node.
       description: >-
         Needs a majority of all nodes. After a 503, the change may still take effect. A removal
@@ -127,6 +132,7 @@ paths:
       - { name: node_name, in: path, required: true, schema: { type: string } }
     get:
       operationId: getDrainStatus
+      x-access: viewer
       summary: Decides whether a draining node is safe to stop. A positive answer takes at least 2 s.
       responses:
         "200":
@@ -157,6 +163,7 @@ paths:
       - $ref: "#/components/parameters/Sha256"
     get:
       operationId: downloadUpload
+      x-access: viewer
       summary: A blob that this node has, such as one of a planned job's `model_description`.
       responses:
         "200":
@@ -165,6 +172,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: uploadBlob
+      x-access: analyst
       summary: Uploads a model input of little-endian float64 values, or a blob of a bundle.
       description: >
         Requires Content-Length. The node keeps the blob for 10 minutes; send the job that refers to
@@ -187,6 +195,7 @@ paths:
   /v1/blobs/renew:
     post:
       operationId: renewUploads
+      x-access: analyst
       summary: Keeps uploaded blobs for another 10 minutes, and lists those that the node lacks.
       requestBody:
         required: true
@@ -215,6 +224,7 @@ paths:
   /v1/data-sets:
     get:
       operationId: listDataSets
+      x-access: viewer
       summary: All data sets, oldest first; see data-sets.md.
       responses:
         "200":
@@ -229,6 +239,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: openDataSet
+      x-access: analyst
       summary: Begins or resumes an import. It creates the data set unless the name has one.
       requestBody:
         required: true
@@ -252,6 +263,7 @@ paths:
       - $ref: "#/components/parameters/DataSet"
     get:
       operationId: getDataSet
+      x-access: viewer
       summary: The status of a data set.
       parameters:
         - { name: blobs, in: query, description: 1 adds `blobs`., schema: { enum: [0, 1] } }
@@ -262,6 +274,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteDataSet
+      x-access: owner
       summary: Deletes a data set. Answers 409 while a run needs it.
       description: Prefer the ID, since a delayed request for a name could delete a later import.
       responses:
@@ -276,6 +289,7 @@ paths:
       - $ref: "#/components/parameters/DataSet"
     post:
       operationId: storeDataSetBlobs
+      x-access: owner
       summary: Has storage nodes copy, hash and keep blobs that they or this node have.
       requestBody:
         required: true
@@ -297,6 +311,7 @@ paths:
       - $ref: "#/components/parameters/Sha256"
     get:
       operationId: downloadDataSetBlob
+      x-access: viewer
       summary: An array, an index or a part of the data set.
       responses:
         "200":
@@ -308,6 +323,7 @@ paths:
       - $ref: "#/components/parameters/DataSet"
     put:
       operationId: completeDataSet
+      x-access: owner
       summary: Completes an import. Answers 409 if the data set has other content.
       description: >
         `sha256` names an upload to this node: a JSON object with `description`, any object of up to
@@ -331,6 +347,7 @@ paths:
       - { name: model_name, in: path, required: true, schema: { type: string } }
     get:
       operationId: getRegisteredModel
+      x-access: viewer
       summary: Bundles a registered model. Jobs that give its digest all get that version, or a refusal.
       responses:
         "200":
@@ -347,6 +364,7 @@ paths:
   /v1/plan:
     post:
       operationId: planJobs
+      x-access: analyst
       summary: Validates jobs, and predicts finish time, work and storage beside the active runs.
       parameters:
         - name: sample
@@ -391,6 +409,7 @@ paths:
   /v1/runs:
     get:
       operationId: listRuns
+      x-access: viewer
       summary: The runs that are not deleted, oldest first. Above 17 nodes, a new one can be missing.
       parameters:
         - name: node
@@ -419,6 +438,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: submitRun
+      x-access: analyst
       summary: Submits a job.
       description: >
         The same job with the same request_id is the same run. Another job with that request_id
@@ -455,6 +475,7 @@ paths:
       - $ref: "#/components/parameters/RunId"
     get:
       operationId: getRun
+      x-access: viewer
       summary: A run's status, never older than an earlier answer of any node.
       parameters:
         - name: job
@@ -472,6 +493,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteRun
+      x-access: owner
       summary: Cancels the run if it is running, and removes its data.
       responses:
         "200":
@@ -490,6 +512,7 @@ paths:
       - $ref: "#/components/parameters/RunId"
     post:
       operationId: cancelRun
+      x-access: owner
       summary: Cancels a run. One that has already ended keeps its outcome.
       responses:
         "200":
@@ -501,6 +524,7 @@ paths:
       - $ref: "#/components/parameters/RunId"
     post:
       operationId: attachModel
+      x-access: owner
       summary: Gives a bundle to a plug-in's run that an earlier release stored without one.
       description: >
         The node first solves the run's last saved slice, and answers 409 unless the bits are equal.
@@ -532,6 +556,7 @@ paths:
       - $ref: "#/components/parameters/RunId"
     get:
       operationId: listSlices
+      x-access: viewer
       summary: The saved slices with their certificates, in time order and without gaps.
       parameters:
         - name: from
@@ -552,6 +577,7 @@ paths:
       - $ref: "#/components/parameters/RunId"
     get:
       operationId: getDelivery
+      x-access: viewer
       summary: What the store of the job's deliver_to has of the run. 409 for a job without that key.
       parameters:
         - name: wait_s
@@ -569,6 +595,7 @@ paths:
       - $ref: "#/components/parameters/Sha256"
     get:
       operationId: downloadBlob
+      x-access: viewer
       summary: A saved output, start state or input of the run, as little-endian float64, or a blob of its model.
       description: A node that has no copy first fetches one, so a holder answers soonest.
       parameters:
@@ -581,9 +608,92 @@ paths:
           description: The bytes, verified against the digest.
           content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Error" }
+  /v1/identity:
+    get:
+      operationId: getIdentity
+      x-access: viewer
+      summary: The role of the request's token, and its name and owner unless it is the cluster's.
+      responses:
+        "200":
+          description: The identity.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role]
+                properties:
+                  role: { $ref: "#/components/schemas/TokenRole" }
+                  name: { type: string }
+                  owner: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      x-access: operator
+      summary: The named tokens that are not revoked, oldest first.
+      responses:
+        "200":
+          description: The tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: { type: array, items: { $ref: "#/components/schemas/Token" } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: issueToken
+      x-access: operator
+      summary: Creates a named token durably. 409 if another token has that name.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: { type: string, description: Like a data set's. }
+                owner: { type: string, minLength: 1, description: Of all that the token creates. The default is `name`. }
+                role: { $ref: "#/components/schemas/TokenRole", default: analyst }
+                secret:
+                  type: string
+                  pattern: "^[0-9a-fA-F]{64}$"
+                  description: 32 random bytes. Give them to make the request repeatable; by default, the node draws them.
+      responses:
+        "200":
+          description: The token, with `token`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{token}:
+    parameters:
+      - { name: token, in: path, required: true, description: A name or an ID., schema: { type: string } }
+    get:
+      operationId: getToken
+      x-access: operator
+      summary: A named token, without its secret.
+      responses:
+        "200":
+          description: The token.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: revokeToken
+      x-access: operator
+      summary: Answers after about 3 s, once no node accepts the token. Only a request with its ID is repeatable.
+      responses:
+        "200":
+          description: The token is revoked.
+          content:
+            application/json:
+              schema: { type: object, required: [revoked], properties: { revoked: { const: true } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/trace:
     get:
       operationId: getTrace
+      x-access: viewer
       summary: This node's recent tasks in the Chrome trace event format.
       responses:
         "200":
@@ -593,6 +703,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
+      x-access: viewer
       summary: This node's metrics in the Prometheus text format.
       responses:
         "200":
@@ -602,6 +713,7 @@ paths:
   /metrics/cluster:
     get:
       operationId: getClusterMetrics
+      x-access: viewer
       summary: Metrics of the whole cluster. It lists all runs, so scrape it from one or two nodes.
       responses:
         "200":
@@ -622,7 +734,7 @@ components:
   responses:
     Error:
       description: >
-        400 invalid_argument, 401 unauthenticated, 404 not_found,
+        400 invalid_argument, 401 unauthenticated, 403 permission_denied, 404 not_found,
         409 conflict, 413 and 431 too_large, 429 resource_exhausted (a limit of the cluster, such as
         disk space), or 503 unavailable (try another node, or this one later).
       content:
@@ -635,6 +747,17 @@ components:
   schemas:
     RunId: { type: string, pattern: "^[0-9a-f]{16}$" }
     Sha256: { type: string, pattern: "^[0-9a-f]{64}$" }
+    TokenRole: { enum: [viewer, analyst, operator] }
+    Token:
+      type: object
+      required: [token_id, name, owner, role, created_at_ms]
+      properties:
+        token_id: { $ref: "#/components/schemas/RunId" }
+        name: { type: string }
+        owner: { type: string }
+        role: { $ref: "#/components/schemas/TokenRole" }
+        created_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        token: { type: string, description: The bearer token. Only issueToken returns it. }
     UnixTimeMs: { type: integer, description: Milliseconds since 1970-01-01T00:00:00Z. }
     Strings: { type: array, items: { type: string } }
     NodeMode: { enum: [active, draining, removed] }

@@ -75,6 +75,7 @@ open ones.
 | [input-series](input-series.md) | How do solves read years of forcing, and what does that cost? |
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
+| [named-tokens](named-tokens.md) | Where are tokens stored, and when is a revocation final? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [study-timings](study-timings.md) | How long do a study's steps take through each client? |

@@ -27,4 +27,4 @@ give the key. The rest needs a sandbox, certificates per node and user accounts.
 
 **Tests.** `tests/models/test_worker_credentials.py` covers the first row. `test_model_cannot_read_cluster_key` is expected to fail.
 
-**The model's part was ended** by [the sandbox](../model-host.md).
+**The model's part was ended** by [the sandbox](../model-host.md), and the clients' by [named tokens](../named-tokens.md). A removed host still keeps the key.

@@ -18,7 +18,7 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, RunStatus
+from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, RunStatus, Token
 from parareal.run import Run
 
 __all__ = [
@@ -35,5 +35,6 @@ __all__ = [
     "RunFailedError",
     "RunStatus",
     "SubmissionWarning",
+    "Token",
     "inspect_inputs",
 ]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import uuid
 from collections.abc import Mapping
 from datetime import datetime
@@ -15,7 +16,7 @@ from parareal._jobs import names_plugin, needs_executable, normalize_job, open_j
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
-from parareal.records import DataSet, Demand, RunStatus
+from parareal.records import DataSet, Demand, RunStatus, Token, TokenRole
 from parareal.run import Run
 
 # A submission waits for its model to be created, for up to 120 s, possibly behind others.
@@ -118,6 +119,32 @@ class Client:
         # A delayed request for the name could delete a data set that is imported later.
         status = self._transport.request_json("GET", f"/v1/data-sets/{quote(name, safe='')}")
         self._transport.request_json("DELETE", f"/v1/data-sets/{status['data_set_id']}")
+
+    def issue_token(
+        self, name: str, *, owner: str | None = None, role: TokenRole = "analyst"
+    ) -> str:
+        """Returns the content of a new token file. This and the next two methods need an operator.
+
+        Args:
+            name: Of the token.
+            owner: Of the runs and data sets that it creates and may change. Default: `name`.
+            role: A viewer only reads, and an operator may change everything.
+        """
+        # With the client's secret, a repetition on another node finds the same token.
+        body = {"name": name, "owner": owner or name, "role": role, "secret": secrets.token_hex(32)}
+        answer = self._transport.request_json("POST", "/v1/tokens", json.dumps(body).encode())
+        return str(answer["token"])
+
+    def list_tokens(self) -> list[Token]:
+        """Returns the named tokens that are not revoked, oldest first."""
+        tokens = self._transport.request_json("GET", "/v1/tokens")["tokens"]
+        return [Token.parse_json(token) for token in tokens]
+
+    def revoke_token(self, name: str) -> None:
+        """Returns once no node accepts the token with this name or ID any more."""
+        # A delayed request for the name could revoke a token that is issued later.
+        token = self._transport.request_json("GET", f"/v1/tokens/{quote(name, safe='')}")
+        self._transport.request_json("DELETE", f"/v1/tokens/{token['token_id']}")
 
     def _submit_runs(
         self,

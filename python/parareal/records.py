@@ -7,6 +7,7 @@ from typing import Any, Literal, Self
 
 RunState = Literal["queued", "running", "complete", "failed", "cancelled", "unavailable"]
 FINAL_STATES = ("complete", "failed", "cancelled")
+TokenRole = Literal["viewer", "analyst", "operator"]
 
 
 def _parse_time(unix_time_ms: int | None) -> datetime | None:
@@ -157,4 +158,25 @@ class DataSet:
             degraded_blob_count=document.get("degraded_blob_count", 0),
             run_ids=tuple(document.get("run_ids", ())),
             created_at=_parse_time(document.get("created_at_ms")),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Token:
+    """A named token, without its secret."""
+
+    token_id: str
+    name: str
+    owner: str
+    role: TokenRole
+    created_at: datetime | None
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            token_id=document["token_id"],
+            name=document["name"],
+            owner=document["owner"],
+            role=document["role"],
+            created_at=_parse_time(document["created_at_ms"]),
         )

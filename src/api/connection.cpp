@@ -223,7 +223,11 @@ class Connection {
     const auto& message = parser.get();
     const RequestHeader header{message.method_string(), message.target(),
                                message[http::field::authorization], message["Parareal-Cluster-Id"]};
-    Result<RoutedRequest> routed = state_->router.route_request(header);
+    deadline_ = Clock::time_point::max();  // The backend always answers.
+    const std::function route = [&](const Callback<RoutedRequest>& callback) {
+      state_->router.route_request(header, callback);
+    };
+    Result<RoutedRequest> routed = co_await await_callback<RoutedRequest>(route);
     if (!routed) co_return make_error_response(routed.error());
     if (routed->endpoint == nullptr) co_return co_await receive_blob(parser, routed->request);
     co_return co_await call_endpoint(parser, *routed);

@@ -1,6 +1,7 @@
 // Importing, listing and deleting data sets.
 #include <map>
 
+#include "api/authorization.h"
 #include "api/endpoints.h"
 #include "common/data_set_limits.h"
 #include "common/limits.h"
@@ -15,18 +16,6 @@ using Blobs = google::protobuf::RepeatedPtrField<pb::Blob>;
 
 constexpr size_t kMaxOwnerSizeBytes = 256;
 constexpr size_t kMaxContentSizeBytes = 8 << 20;
-
-Result<pb::ClientRequest> address_data_set(const Request& request) {
-  const std::string key = request.path_parameters.at("data_set");
-  pb::ClientRequest node_request;
-  if (is_data_set_id(key)) {
-    node_request.mutable_data_set()->set_data_set_id(key);
-  } else {
-    RETURN_IF_ERROR(check_data_set_name(key));
-    node_request.mutable_data_set()->set_name(key);
-  }
-  return node_request;
-}
 
 json format_digests(const google::protobuf::RepeatedPtrField<std::string>& digests) {
   json texts = json::array();
@@ -133,6 +122,10 @@ void respond_with_data_set(Service& service, pb::ClientRequest request, bool inc
   request.mutable_data_set()->mutable_get()->set_include_blobs(includes_blobs);
   request.mutable_data_set()->mutable_get()->set_include_copies(true);
   const auto handle_answer = [respond](const pb::ClientResponse& answer) {
+    if (is_token(answer.run())) {
+      return respond(
+          make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", answer.run().run_id()));
+    }
     respond(make_json_response(format_data_set_details(answer.run())));
   };
   send_node_request(service.backend, request,
@@ -166,6 +159,17 @@ void respond_with_list(Service& service, const std::shared_ptr<pb::ClientRespons
 
 }  // namespace
 
+Result<pb::ClientRequest> address_data_set(const std::string& key) {
+  pb::ClientRequest node_request;
+  if (is_data_set_id(key)) {
+    node_request.mutable_data_set()->set_data_set_id(key);
+  } else {
+    RETURN_IF_ERROR(check_data_set_name(key));
+    node_request.mutable_data_set()->set_name(key);
+  }
+  return node_request;
+}
+
 Result<void> list_data_sets(Service& service, const Request& request, const Responder& respond) {
   JsonReader query(request.query_parameters, "the query");
   query.refuse_unread_keys();
@@ -175,6 +179,8 @@ Result<void> list_data_sets(Service& service, const Request& request, const Resp
   const auto handle_list = [&service, respond](pb::ClientResponse list) {
     if (const Result<void> quorum = check_list_quorum(list); !quorum)
       return respond(quorum.error());
+    auto& records = *list.mutable_runs();
+    records.erase(std::remove_if(records.begin(), records.end(), is_token), records.end());
     respond_with_list(service, std::make_shared<pb::ClientResponse>(std::move(list)), /*index=*/0,
                       respond);
   };
@@ -190,7 +196,8 @@ Result<void> open_data_set(Service& service, const Request& request, const Respo
   pb::ClientRequest node_request;
   node_request.mutable_data_set()->set_name(reader.get_text("name", kMaxDataSetNameSizeBytes));
   pb::DataSetRequest::Open& options = *node_request.mutable_data_set()->mutable_open();
-  options.set_owner(reader.get_text("owner", kMaxOwnerSizeBytes, ""));
+  options.set_owner(
+      request.principal.assign_owner(reader.get_text("owner", kMaxOwnerSizeBytes, "")));
   options.set_copy_count(
       static_cast<int>(reader.get_integer("copies", kMinPartCopyCount, kMaxPartCopyCount, 0)));
   options.set_is_temporary(reader.get_boolean("temporary", false));
@@ -202,13 +209,21 @@ Result<void> open_data_set(Service& service, const Request& request, const Respo
     lookup.mutable_data_set()->set_data_set_id(answer.run().run_id());
     respond_with_data_set(service, lookup, /*includes_blobs=*/true, respond);
   };
-  send_node_request(service.backend, node_request,
-                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  // Opening an existing data set changes it.
+  authorize_data_set(service.backend, request.principal, node_request.data_set().name(),
+                     [=, &service](const Result<std::string>& data_set_id) {
+                       if (!data_set_id && data_set_id.error().code != ErrorCode::kNotFound)
+                         return respond(data_set_id.error());
+                       send_node_request(
+                           service.backend, node_request,
+                           forward_errors<pb::ClientResponse>(respond, handle_answer));
+                     });
   return {};
 }
 
 Result<void> get_data_set(Service& service, const Request& request, const Responder& respond) {
-  const Result<pb::ClientRequest> node_request = address_data_set(request);
+  const Result<pb::ClientRequest> node_request =
+      address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(node_request);
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
@@ -220,7 +235,7 @@ Result<void> get_data_set(Service& service, const Request& request, const Respon
 }
 
 Result<void> delete_data_set(Service& service, const Request& request, const Responder& respond) {
-  Result<pb::ClientRequest> node_request = address_data_set(request);
+  Result<pb::ClientRequest> node_request = address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(node_request);
   node_request->mutable_data_set()->mutable_delete_data_set();
   const auto handle_answer = [respond](const pb::ClientResponse&) {
@@ -233,7 +248,7 @@ Result<void> delete_data_set(Service& service, const Request& request, const Res
 
 Result<void> store_data_set_blobs(Service& service, const Request& request,
                                   const Responder& respond) {
-  Result<pb::ClientRequest> node_request = address_data_set(request);
+  Result<pb::ClientRequest> node_request = address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(node_request);
   const Result<json> body = parse_json(request.body);
   RETURN_IF_ERROR(body);
@@ -247,7 +262,7 @@ Result<void> store_data_set_blobs(Service& service, const Request& request,
 
 Result<void> download_data_set_blob(Service& service, const Request& request,
                                     const Responder& respond) {
-  Result<pb::ClientRequest> lookup = address_data_set(request);
+  Result<pb::ClientRequest> lookup = address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(lookup);
   lookup->mutable_data_set()->mutable_get();
   JsonReader path(request.path_parameters, "the path");
@@ -272,7 +287,8 @@ Result<void> download_data_set_blob(Service& service, const Request& request,
 }
 
 Result<void> complete_data_set(Service& service, const Request& request, const Responder& respond) {
-  const Result<pb::ClientRequest> node_request = address_data_set(request);
+  const Result<pb::ClientRequest> node_request =
+      address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(node_request);
   const Result<json> body = parse_json(request.body);
   RETURN_IF_ERROR(body);

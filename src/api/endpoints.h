@@ -42,6 +42,11 @@ Endpoint submit_run, plan_jobs, renew_uploads, download_upload;
 // data_set_endpoints.cpp
 Endpoint list_data_sets, open_data_set, get_data_set, delete_data_set, store_data_set_blobs,
     complete_data_set, download_data_set_blob;
+// Returns a request for the data set with the name or ID `key`.
+Result<pb::ClientRequest> address_data_set(const std::string& key);
+// token_endpoints.cpp
+Endpoint get_identity, list_tokens, issue_token, get_token, revoke_token;
+bool is_token(const pb::RunStatus& record);
 // model_endpoints.cpp
 Endpoint get_registered_model, attach_model;
 // run_endpoints.cpp

@@ -44,6 +44,13 @@ class EndpointsTest : public testing::Test {
     };
   }
 
+  Result<RoutedRequest> route_request(std::string_view method, std::string_view target) {
+    std::optional<Result<RoutedRequest>> routed;
+    router.route_request({method, target, "Bearer token"},
+                         [&](Result<RoutedRequest> result) { routed = std::move(result); });
+    return routed.value();
+  }
+
   // The result is set once the endpoint has answered.
   std::shared_ptr<std::optional<Response>> start_request(std::string_view method,
                                                          const std::string& target,
@@ -53,7 +60,7 @@ class EndpointsTest : public testing::Test {
       EXPECT_FALSE(response->has_value()) << "the endpoint answered twice";
       *response = result ? *std::move(result) : make_error_response(result.error());
     };
-    Result<RoutedRequest> routed = router.route_request({method, target, "Bearer token"});
+    Result<RoutedRequest> routed = route_request(method, target);
     if (!routed) {
       respond(routed.error());
       return response;
@@ -308,8 +315,7 @@ TEST_F(EndpointsTest, NodeNameInThePathIsPercentDecoded) {
 TEST_F(EndpointsTest, NodeThatIsNotReadyServesOnlyItsOwnDiagnostics) {
   backend.has_joined = false;
   for (const char* target : {"/v1/health", "/v1/runs"}) {
-    EXPECT_EQ(router.route_request({"GET", target, "Bearer token"}).error().code,
-              ErrorCode::kUnavailable);
+    EXPECT_EQ(route_request("GET", target).error().code, ErrorCode::kUnavailable);
   }
   EXPECT_THAT(
       start_request("GET", "/metrics")->value().body,

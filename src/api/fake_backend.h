@@ -18,6 +18,7 @@ class FakeBackend final : public Backend {
   void send_request(const pb::ClientRequest& request,
                     std::function<void(pb::ClientResponse)> callback) override {
     requests.push_back(request);
+    if (defers_requests) return deferred_requests.push_back(std::move(callback));
     callback(answer_request(request));
   }
 
@@ -78,11 +79,13 @@ class FakeBackend final : public Backend {
   Result<SolverSample> sample = SolverSample{1, 1};
   int sample_count = 0;
   CostSnapshot costs;
+  bool defers_requests = false;
   bool defers_validations = false;
   int corrupt_read_count = 0;
   std::function<pb::ClientResponse(const pb::ClientRequest&)> answer_request =
       [](const pb::ClientRequest&) { return pb::ClientResponse(); };
   std::vector<pb::ClientRequest> requests;
+  std::vector<std::function<void(pb::ClientResponse)>> deferred_requests;
   std::vector<Callback<CompletedProblem>> deferred_validations;
   std::map<Digest, std::string> blobs;
 

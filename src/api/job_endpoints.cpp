@@ -233,6 +233,7 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   RETURN_IF_ERROR(reader.get_result());
   Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
+  job->set_owner(request.principal.assign_owner(job->owner()));
   job->set_overrides_digest(overrides_digest);
   job->mutable_input_report()->Assign(report.begin(), report.end());
 
@@ -301,6 +302,7 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   RETURN_IF_ERROR(body);
   Result<PlanRequest> plan = parse_plan_request(*body);
   RETURN_IF_ERROR(plan);
+  for (pb::Job& job : plan->jobs) job.set_owner(request.principal.assign_owner(job.owner()));
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
   PlanOptions options = plan->options;

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "api/backend.h"
+#include "api/principal.h"
 #include "common/result.h"
 
 namespace parareal::api {
@@ -17,6 +18,7 @@ struct Request {
   nlohmann::json path_parameters = nlohmann::json::object();
   nlohmann::json query_parameters = nlohmann::json::object();
   bool is_authenticated = false;
+  Principal principal;  // Valid if is_authenticated.
   std::string body;
 };
 

@@ -1,9 +1,10 @@
-// Authentication, and the mapping from a request's method and target to its endpoint.
+// The mapping from a request's method and target to its endpoint, and who may call that.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "api/authenticator.h"
 #include "api/endpoints.h"
 #include "api/server.h"
 
@@ -23,17 +24,18 @@ struct RoutedRequest {
 
 class Router {
  public:
-  Router(std::string_view token, const Backend& backend, ClusterIdCheck check_cluster_id = {});
+  Router(std::string_view token, Backend& backend, ClusterIdCheck check_cluster_id = {});
 
-  // Without the token, every request but those for the page's files and health fails alike.
-  Result<RoutedRequest> route_request(const RequestHeader& header) const;
+  // Without a token, every request but those for the page's files and health fails alike. The
+  // text of `header` stays valid until `callback` runs.
+  void route_request(const RequestHeader& header, const Callback<RoutedRequest>& callback);
 
  private:
-  bool has_valid_token(std::string_view authorization) const;
+  Result<void> check_cluster_id(std::string_view text) const;
 
-  Digest token_digest_;
+  Authenticator authenticator_;
   ClusterIdCheck check_cluster_id_;
-  const Backend& backend_;
+  Backend& backend_;
 };
 
 }  // namespace parareal::api

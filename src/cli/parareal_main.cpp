@@ -37,6 +37,7 @@ void add_commands(Command& root) {
   add_model_attach_command(model);
 
   add_input_commands(root);
+  add_token_commands(root);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ bool is_data_set_id(std::string_view text) {
   return text.size() == 16 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
-Result<void> check_data_set_name(std::string_view name) {
+Result<void> check_data_set_name(std::string_view name, std::string_view kind) {
   const auto is_allowed = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-';
   };
@@ -20,9 +20,9 @@ Result<void> check_data_set_name(std::string_view name) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "the data set name {:?} is invalid; expected 1 to {} letters, digits, '.', '_' "
+                    "the {} name {:?} is invalid; expected 1 to {} letters, digits, '.', '_' "
                     "and '-' that begin with a letter or digit, and are not 16 hexadecimal digits",
-                    name.substr(0, kMaxDataSetNameSizeBytes + 1), kMaxDataSetNameSizeBytes);
+                    kind, name.substr(0, kMaxDataSetNameSizeBytes + 1), kMaxDataSetNameSizeBytes);
 }
 
 }  // namespace parareal

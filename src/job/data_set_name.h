@@ -11,6 +11,7 @@ namespace parareal {
 bool is_data_set_id(std::string_view text);
 
 // A valid name is no ID, and needs no escaping in a URL.
-Result<void> check_data_set_name(std::string_view name);
+// Tokens have the same names. `kind` appears in the error.
+Result<void> check_data_set_name(std::string_view name, std::string_view kind = "data set");
 
 }  // namespace parareal

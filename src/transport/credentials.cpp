@@ -1,15 +1,14 @@
 #include "transport/credentials.h"
 
 #include <openssl/pem.h>
-#include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
 
-#include "common/digest.h"
 #include "common/file.h"
+#include "common/random_hex.h"
 #include "transport/openssl.h"
 
 namespace parareal {
@@ -18,13 +17,6 @@ namespace {
 constexpr int kValidityDayCount = 3650;
 constexpr size_t kMinTokenLength = 16;
 constexpr size_t kMaxTokenFileSizeBytes = 1024;
-
-std::string generate_random_hex(int byte_count) {
-  std::string bytes(byte_count, '\0');
-  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), byte_count) == 1,
-        "RAND_bytes failed: {}", take_openssl_error());
-  return format_hex(bytes);
-}
 
 bool add_extension(X509* certificate, int identifier, const char* value) {
   const OpensslPointer<X509_EXTENSION> extension(

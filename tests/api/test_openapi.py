@@ -156,6 +156,15 @@ def exercise_data_set(api: DocumentedApi) -> None:
     api.call("getDataSet", data_set="openapi", expected_status=404)
 
 
+def exercise_token(api: DocumentedApi) -> None:
+    body = {"name": "openapi", "secret": "ab" * 32}
+    issued = api.call("issueToken", body)
+    assert api.call("issueToken", body) == issued
+    assert api.call("getToken", token="openapi") in api.call("listTokens")["tokens"]
+    assert api.call("getIdentity") == {"role": "operator"}
+    api.call("revokeToken", token=issued["token_id"])
+
+
 def exercise_plugin_run(api):
     bundle = {"sha256": api.call("getRegisteredModel", model_name="cooling")["sha256"]}
     api.call("getRegisteredModel", model_name="absent", expected_status=400)
@@ -192,6 +201,7 @@ def test_every_operation_answers_as_documented(api, start_cluster, tmp_path):
     exercise_cancelled_run(api)
     exercise_plugin_run(api)
     exercise_data_set(api)
+    exercise_token(api)
     api.successful_operations |= exercise_delivery(start_cluster(3), tmp_path)
     assert api.successful_operations == OPERATIONS.keys()
 
@@ -229,7 +239,7 @@ def test_client_without_the_token_gets_nothing(cluster, api, make_job, token):
     run_id = cluster.complete_run(make_job())
     sha256 = cluster.get_accepted_events(run_id)[0]["sha256"]
     parameters = {"run_id": run_id, "sha256": sha256, "node_name": cluster.nodes[1]["name"]}
-    parameters |= {"model_name": "cooling", "data_set": "forcing"}
+    parameters |= {"model_name": "cooling", "data_set": "forcing", "token": "alice"}
     public_operations = {key for key, value in OPERATIONS.items() if value[2].get("security") == []}
     assert public_operations == PUBLIC_OPERATIONS
 

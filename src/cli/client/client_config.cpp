@@ -2,6 +2,7 @@
 
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
+#include "common/file.h"
 #include "job/cluster_id_key.h"
 #include "job/json_reader.h"
 #include "transport/credentials.h"
@@ -10,6 +11,7 @@ namespace parareal::cli {
 namespace {
 
 constexpr size_t kMaxPathSizeBytes = 4096;
+constexpr size_t kMaxCertificateFileSizeBytes = 1 << 20;
 
 std::vector<std::string> read_api_urls(JsonReader& reader) {
   std::vector<std::string> urls;
@@ -63,6 +65,31 @@ Result<void> write_client_config(const std::filesystem::path& directory,
     config[kClusterIdKey] = format_cluster_id(*cluster_id);
   }
   return replace_file(path, format_toml(config));
+}
+
+Result<std::filesystem::path> copy_client_config(const std::filesystem::path& source_path,
+                                                 const std::string& token,
+                                                 const std::filesystem::path& directory) {
+  const Result<ClientConfig> source = read_client_config(source_path);
+  RETURN_IF_ERROR(source);
+  RETURN_IF_ERROR(create_directories_durably(directory));
+  const std::string token_line = token + "\n";
+  RETURN_IF_ERROR(
+      write_new_file(directory / kTokenFileName, std::as_bytes(std::span(token_line)), 0600));
+  RETURN_IF_ERROR(sync_path(directory / kTokenFileName));
+  nlohmann::json config{{"api_urls", source->api_urls}, {"token_file", kTokenFileName}};
+  if (!source->credentials.certificate_file.empty()) {
+    const auto certificate =
+        read_file(source->credentials.certificate_file, kMaxCertificateFileSizeBytes);
+    RETURN_IF_ERROR(certificate);
+    RETURN_IF_ERROR(replace_file(directory / kCertificateFileName, *certificate));
+    config["certificate_file"] = kCertificateFileName;
+  }
+  if (source->credentials.cluster_id != 0)
+    config[kClusterIdKey] = format_cluster_id(source->credentials.cluster_id);
+  const std::filesystem::path path = directory / kClientConfigFileName;
+  RETURN_IF_ERROR(replace_file(path, format_toml(config)));
+  return path;
 }
 
 }  // namespace parareal::cli

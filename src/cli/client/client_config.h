@@ -24,4 +24,10 @@ Result<ClientConfig> read_client_config(const std::filesystem::path& path);
 Result<void> write_client_config(const std::filesystem::path& directory,
                                  const std::vector<std::string>& api_urls);
 
+// Writes a configuration like that at `source_path` to `directory`, with `token` and a copy of the
+// certificate. Returns its path.
+Result<std::filesystem::path> copy_client_config(const std::filesystem::path& source_path,
+                                                 const std::string& token,
+                                                 const std::filesystem::path& directory);
+
 }  // namespace parareal::cli

@@ -95,7 +95,8 @@ json make_recovery_report(const RecoveryPlan& plan,
   int deleted_count = 0;
   for (const RecoveredRun& run : plan.runs) {
     if (run.value.summary().is_data_set()) {
-      if (!run.value.summary().is_deleted())
+      if (!run.value.summary().is_deleted() &&
+          !run.value.definition().data_set().has_access_token())
         report["data_sets"].push_back(make_data_set_report(run));
     } else if (run.value.summary().is_deleted()) {
       ++deleted_count;

@@ -27,9 +27,13 @@ void create_data_set(NodeContext& context, const std::string& data_set_id,
   pb::RunDefinition& definition = *value.mutable_definition();
   definition.set_submitted_at_ms(context.runtime.get_environment().get_wall_time_ms());
   value.set_finished_at_ms(definition.submitted_at_ms());
-  definition.mutable_job()->set_retention_days(options.is_temporary() ? kTemporaryRetentionDays
-                                                                      : kIncompleteRetentionDays);
   pb::DataSet& data_set = *definition.mutable_data_set();
+  if (options.has_access_token()) {
+    *data_set.mutable_access_token() = options.access_token();
+  } else {
+    definition.mutable_job()->set_retention_days(options.is_temporary() ? kTemporaryRetentionDays
+                                                                        : kIncompleteRetentionDays);
+  }
   data_set.set_name(request.data_set().name());
   data_set.set_owner(options.owner());
   data_set.set_copy_count(options.copy_count() > 0 ? options.copy_count() : kDefaultPartCopyCount);
