@@ -18,6 +18,7 @@
 #include "scheme/selection/scheme_parameters.h"
 #include "transport/test_peer.h"
 #include "worker/process/suspendable_timer.h"
+#include "worker/testing/gang_test_node.h"
 #include "worker/testing/test_models.h"
 
 namespace parareal {
@@ -169,7 +170,7 @@ TEST_F(TaskRunnerTest, WorkerIsPreparedBesideABusyOne) {
 }
 
 TEST_F(TaskRunnerTest, PreparationProtectsAnIdleWorkerFromEviction) {
-  configure_runner({.max_idle_count = 2});
+  configure_runner({.max_idle_count = 2, .max_resident_size_bytes = kTestPoolSizeBytes});
   for (const char* name : {"a", "b"}) expect_result(start_task(make_job(name)));
   pool_->prepare_worker(*make_job("a"));
   for (const char* name : {"c", "a"}) expect_result(start_task(make_job(name)));
@@ -177,7 +178,7 @@ TEST_F(TaskRunnerTest, PreparationProtectsAnIdleWorkerFromEviction) {
 }
 
 TEST_F(TaskRunnerTest, PoolEvictsTheLeastRecentlyUsedWorker) {
-  configure_runner({.max_idle_count = 2});
+  configure_runner({.max_idle_count = 2, .max_resident_size_bytes = kTestPoolSizeBytes});
   for (const char* name : {"a", "b", "a", "c", "a"}) expect_result(start_task(make_job(name)));
   EXPECT_EQ(pool_->get_statistics().started_process_total, 3);
   EXPECT_EQ(pool_->get_statistics().process_count, 2);

@@ -16,6 +16,7 @@ from support.data_sets import (
     write_forcing,
 )
 from support.harness import Cluster, wait_until
+from support.network import start_proxy
 from support.scenarios import HEARTBEAT_OPTIONS, kill_nodes
 
 FULL_PART_SIZE_BYTES = 4 << 20
@@ -41,12 +42,22 @@ def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> 
     write_forcing(directory, day_count=1000)
     job_path = write_forced_job(directory, make_file_inputs(), name="forcing")
 
-    def get_stored_size_bytes() -> int:
-        status = cluster.send_request(0, "GET", "/v1/data-sets/forcing").body
-        return int(status.get("size_bytes", 0))
+    large_digests: list[str] = []
 
-    with cluster.start("input", "import", job_path) as process:
-        wait_until(lambda: get_stored_size_bytes() >= 2 * FULL_PART_SIZE_BYTES)
+    def is_later_large_upload(path: str, content: bytes) -> bool:
+        """Only two large parts pass the proxy, so the kill cannot come too late."""
+        if len(content) < FULL_PART_SIZE_BYTES:
+            return False
+        large_digests.append(path.removeprefix("/v1/blobs/"))
+        return path.removeprefix("/v1/blobs/") not in large_digests[:2]
+
+    with (
+        start_proxy(cluster, directory, is_later_large_upload) as client,
+        client.start("input", "import", job_path) as process,
+    ):
+        wait_until(lambda: len(large_digests) > 2)
+        for digest in large_digests[:2]:
+            wait_until(lambda digest=digest: len(find_blob_files(cluster, digest)) == 3)
         process.send_signal(signal.SIGKILL)
     cluster.stop_nodes()
     cluster.start_nodes()

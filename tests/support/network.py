@@ -26,13 +26,15 @@ class OutageHandler(BaseHTTPRequestHandler):
         if server.is_unavailable(self.path, content):
             status, body = 503, {"error": {"message": "most record holders are down"}}
         else:
-            body = json.loads(content) if content else None
-            status, body = server.cluster.send_request(0, self.command, self.path, body)
+            status, body = server.cluster.send_request(0, self.command, self.path, content or None)
         self.send_response(status)
         self.end_headers()
         self.wfile.write(json.dumps(body).encode() if isinstance(body, dict) else body)
 
     def do_POST(self):
+        self.do_GET()
+
+    def do_PUT(self):
         self.do_GET()
 
 
