@@ -602,7 +602,7 @@ paths:
         - name: size_bytes
           in: query
           description: Returns only this many leading bytes, such as a state's surface layer.
-          schema: { type: integer, minimum: 0, maximum: 134217728 }
+          schema: { type: integer, minimum: 0, maximum: 17179869184 }
       responses:
         "200":
           description: The bytes, verified against the digest.

@@ -93,7 +93,8 @@ class Backend {
   virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;
   virtual CostSnapshot get_cost_snapshot() const = 0;
 
-  // `size_bytes` is at most kMaxBlobSizeBytes. Fails with kResourceExhausted if the disk is full.
+  // `size_bytes` is at most kMaxStreamedBlobSizeBytes. Fails with kResourceExhausted if the disk is
+  // full.
   virtual Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,
                                                                  int64_t size_bytes) = 0;
   // Reads and verifies a blob of the local store, off the event loop. If the blob is missing or

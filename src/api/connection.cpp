@@ -272,7 +272,8 @@ class Connection {
           make_error(ErrorCode::kInvalidArgument, "a blob upload requires Content-Length"));
     }
     const uint64_t size_bytes = *parser.content_length();
-    if (size_bytes > kMaxBlobSizeBytes) co_return refuse_body_size(kMaxBlobSizeBytes);
+    if (size_bytes > kMaxStreamedBlobSizeBytes)
+      co_return refuse_body_size(kMaxStreamedBlobSizeBytes);
     const auto upload = state_->service.backend.create_blob_upload(digest, size_bytes);
     if (!upload) co_return refuse_upload(upload.error());
 

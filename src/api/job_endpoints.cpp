@@ -288,7 +288,7 @@ Result<void> download_upload(Service& service, const Request& request, const Res
   const auto handle_answer = [&service, digest, respond,
                               handle_content](const pb::ClientResponse& answer) {
     if (answer.missing_digests().empty())
-      return service.backend.read_blob(digest, kMaxBlobSizeBytes, handle_content);
+      return service.backend.read_blob(digest, kMaxStreamedBlobSizeBytes, handle_content);
     respond(
         make_error(ErrorCode::kNotFound, "this node has no blob sha256={}", format_hex(digest)));
   };

@@ -291,7 +291,7 @@ Result<void> download_blob(Service& service, const Request& request, const Respo
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
   const size_t size_bytes =
-      query.get_integer("size_bytes", 0, kMaxBlobSizeBytes, kMaxBlobSizeBytes);
+      query.get_integer("size_bytes", 0, kMaxStreamedBlobSizeBytes, kMaxStreamedBlobSizeBytes);
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 

@@ -183,8 +183,8 @@ TEST_F(ServerTest, RequestPastALimitIsRefusedWithThatLimit) {
                    kAuthorization, large_body.size(), large_body),
        413, "1048576"},
       {fmt::format("PUT /v1/blobs/{} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n",
-                   std::string(64, 'a'), kAuthorization, kMaxBlobSizeBytes + 1),
-       413, "134217728"},
+                   std::string(64, 'a'), kAuthorization, kMaxStreamedBlobSizeBytes + 1),
+       413, "17179869184"},
       {format_request("POST /v1/runs", std::string(1000, '[')), 400, "16 levels"},
       {"not HTTP\r\n\r\n", 400, "malformed"},
   };

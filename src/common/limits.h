@@ -7,7 +7,12 @@ namespace parareal {
 
 inline constexpr int64_t kMaxStepCount = 1'000'000'000'000;
 inline constexpr int kMaxSliceCount = 4096;
+// Of a blob that a node may read into memory, such as an input or a part of a bundle.
 inline constexpr int64_t kMaxBlobSizeBytes = int64_t{128} << 20;
+// Of a state that is an array, which a worker holds in memory.
+inline constexpr int64_t kMaxStateArraySizeBytes = int64_t{2} << 30;
+// Of any blob. A daemon only streams those above kMaxBlobSizeBytes.
+inline constexpr int64_t kMaxStreamedBlobSizeBytes = int64_t{16} << 30;
 inline constexpr int kMaxActiveRunCount = 256;
 inline constexpr int kMaxUnfinishedRunCount = 20'000;  // Started or queued.
 inline constexpr int kMaxNodeCount = 2048;

@@ -28,17 +28,23 @@ Result<pb::ClientResponse> BlockingBackend::send_request(const pb::ClientRequest
   });
 }
 
-Result<std::vector<double>> BlockingBackend::read_array(const std::string& run_id,
-                                                        const pb::Blob& blob) {
+Result<api::BlobContent> BlockingBackend::open_blob(const std::string& run_id,
+                                                    const pb::Blob& blob) {
   pb::ClientRequest request;
   request.mutable_fetch_blob()->set_run_id(run_id);
   request.mutable_fetch_blob()->set_digest(blob.digest());
   RETURN_IF_ERROR(send_request(request));
-  const auto content =
-      wait_for_result<api::BlobContent>([blob](api::Backend& backend, auto callback) {
-        backend.read_blob(blob.digest(), blob.size_bytes(), std::move(callback));
-      });
+  auto content = wait_for_result<api::BlobContent>([blob](api::Backend& backend, auto callback) {
+    backend.read_blob(blob.digest(), blob.size_bytes(), std::move(callback));
+  });
   if (!content) return Error{ErrorCode::kUnavailable, content.error().message};
+  return content;
+}
+
+Result<std::vector<double>> BlockingBackend::read_array(const std::string& run_id,
+                                                        const pb::Blob& blob) {
+  const Result<api::BlobContent> content = open_blob(run_id, blob);
+  RETURN_IF_ERROR(content);
   std::vector<double> values(blob.size_bytes() / sizeof(double));
   const auto bytes = std::as_writable_bytes(std::span(values));
   if (content->size_bytes == bytes.size() && content->read_next(bytes)) return values;

@@ -15,7 +15,9 @@ class BlockingBackend {
       : event_loop_(event_loop), backend_(backend) {}
 
   Result<pb::ClientResponse> send_request(const pb::ClientRequest& request);
-  // Copies a blob of the run to this node if necessary, and returns its verified values.
+  // Copies a blob of the run to this node if necessary, and opens it for verified reads.
+  Result<api::BlobContent> open_blob(const std::string& run_id, const pb::Blob& blob);
+  // As open_blob, and returns all values.
   Result<std::vector<double>> read_array(const std::string& run_id, const pb::Blob& blob);
   // Runs `handler` on the event loop, unless this is disconnected.
   void post_handler(std::function<void()> handler);

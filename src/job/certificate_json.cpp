@@ -32,7 +32,7 @@ Result<pb::Certificate> parse_certificate(const nlohmann::json& document) {
   pb::Certificate certificate;
   certificate.set_slice_index(
       static_cast<int>(reader.get_integer("slice_index", 0, kMaxSliceCount - 1)));
-  const int64_t size_bytes = reader.get_integer("size_bytes", 0, kMaxBlobSizeBytes);
+  const int64_t size_bytes = reader.get_integer("size_bytes", 0, kMaxStreamedBlobSizeBytes);
   certificate.mutable_output()->set_digest(reader.get_digest("sha256"));
   certificate.mutable_output()->set_size_bytes(size_bytes);
   certificate.mutable_start_state()->set_digest(reader.get_digest("start_sha256"));
@@ -47,7 +47,8 @@ Result<pb::Certificate> parse_certificate(const nlohmann::json& document) {
   if (document.contains("diagnostics_sha256")) {
     pb::Blob& diagnostics = *certificate.mutable_diagnostics();
     diagnostics.set_digest(reader.get_digest("diagnostics_sha256"));
-    diagnostics.set_size_bytes(reader.get_integer("diagnostics_size_bytes", 1, kMaxBlobSizeBytes));
+    diagnostics.set_size_bytes(
+        reader.get_integer("diagnostics_size_bytes", 1, kMaxStreamedBlobSizeBytes));
   }
   RETURN_IF_ERROR(reader.get_result());
   return certificate;

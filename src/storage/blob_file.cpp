@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
+
 namespace parareal {
 namespace {
 
@@ -39,7 +41,7 @@ Result<void> read_chunks(const FileDescriptor& file, const std::filesystem::path
   while (remaining_size_bytes > 0) {
     const std::span chunk(buffer.get(), std::min(remaining_size_bytes, kBlobChunkSizeBytes));
     if (!read_exactly(file.get(), chunk)) return make_errno_error("read", path);
-    consume_chunk(chunk);
+    RETURN_IF_ERROR(consume_chunk(chunk));
     remaining_size_bytes -= chunk.size();
   }
   return {};
@@ -47,7 +49,10 @@ Result<void> read_chunks(const FileDescriptor& file, const std::filesystem::path
 
 Result<Checksum> verify_remainder(const FileDescriptor& file, const std::filesystem::path& path,
                                   size_t remaining_size_bytes, BlobVerifier& verifier) {
-  const auto append_chunk = [&](std::span<const std::byte> chunk) { verifier.append(chunk); };
+  const auto append_chunk = [&](std::span<const std::byte> chunk) {
+    verifier.append(chunk);
+    return Result<void>();
+  };
   RETURN_IF_ERROR(read_chunks(file, path, remaining_size_bytes, append_chunk));
   return verifier.finish();
 }
@@ -82,11 +87,20 @@ Result<FileDescriptor> open_blob_file(const BlobFile& blob) {
 }
 
 Result<Checksum> verify_blob_file(const BlobFile& blob) {
+  return read_blob_file(blob, [](std::span<const std::byte>) { return Result<void>(); });
+}
+
+Result<Checksum> read_blob_file(const BlobFile& blob, const ChunkConsumer& consume_chunk) {
   // A read error or a concurrent truncation would raise SIGBUS on a mapping.
   const auto file = open_blob_file(blob);
   RETURN_IF_ERROR(file);
   BlobVerifier verifier(blob);
-  return verify_remainder(*file, blob.path, blob.size_bytes, verifier);
+  RETURN_IF_ERROR(
+      read_chunks(*file, blob.path, blob.size_bytes, [&](std::span<const std::byte> chunk) {
+        verifier.append(chunk);
+        return consume_chunk(chunk);
+      }));
+  return verifier.finish();
 }
 
 BlobReader::BlobReader(const BlobFile& blob, FileDescriptor file, size_t prefix_size_bytes)
@@ -110,7 +124,8 @@ Result<void> create_cached_file(const std::filesystem::path& path, int64_t size_
   const auto file = open_with_size(path, size_bytes);
   RETURN_IF_ERROR(file);
   // POSIX_FADV_WILLNEED reads only one readahead window.
-  return read_chunks(*file, path, size_bytes, [](std::span<const std::byte>) {});
+  return read_chunks(*file, path, size_bytes,
+                     [](std::span<const std::byte>) { return Result<void>(); });
 }
 
 Result<Checksum> write_blob_file(const std::filesystem::path& path,
@@ -137,6 +152,44 @@ Result<BlobMapping> map_blob_file(const BlobFile& blob) {
   if (address == MAP_FAILED) return make_errno_error("map", blob.path);
   return BlobMapping{{static_cast<const std::byte*>(address), size_bytes},
                      {address, [size_bytes](void* start) { munmap(start, size_bytes); }}};
+}
+
+Result<std::unique_ptr<BlobFileBuilder>> BlobFileBuilder::create(std::filesystem::path path) {
+  // `finish` truncates the file, so that an existing one keeps its page cache.
+  auto file = open_file(path, O_WRONLY | O_CREAT);
+  RETURN_IF_ERROR(file);
+  return std::make_unique<BlobFileBuilder>(std::move(path), *std::move(file));
+}
+
+BlobFileBuilder::BlobFileBuilder(std::filesystem::path path, FileDescriptor file)
+    : path_(std::move(path)), file_(std::move(file)) {}
+
+BlobFileBuilder::~BlobFileBuilder() {
+  if (!is_finished_) unlink(path_.c_str());
+}
+
+Result<void> BlobFileBuilder::append(std::span<const std::byte> bytes) {
+  size_bytes_ += std::ssize(bytes);
+  if (size_bytes_ > kMaxStreamedBlobSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a blob has size_bytes>={}; expected at most {} ({} GiB)", size_bytes_,
+                      kMaxStreamedBlobSizeBytes, kMaxStreamedBlobSizeBytes >> 30);
+  }
+  while (!bytes.empty()) {
+    const std::span chunk = bytes.first(std::min(bytes.size(), kBlobChunkSizeBytes));
+    digest_builder_.append(chunk);
+    checksum_builder_.append(chunk);
+    if (!write_exactly(file_.get(), chunk)) return make_errno_error("write", path_);
+    bytes = bytes.subspan(chunk.size());
+  }
+  return {};
+}
+
+Result<BlobFile> BlobFileBuilder::finish() {
+  if (ftruncate(file_.get(), size_bytes_) != 0) return make_errno_error("resize", path_);
+  RETURN_IF_ERROR(close_written_file(file_, path_));
+  is_finished_ = true;
+  return BlobFile{path_, digest_builder_.finish(), size_bytes_, checksum_builder_.finish()};
 }
 
 Result<std::unique_ptr<BlobWriter>> BlobWriter::create(BlobFile blob,

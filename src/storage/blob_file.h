@@ -45,6 +45,10 @@ Result<FileDescriptor> open_blob_file(const BlobFile& blob);
 // Reads the whole file and returns its checksum if it is intact.
 Result<Checksum> verify_blob_file(const BlobFile& blob);
 
+// Passes the whole file to `consume_chunk`, in order. The chunks count only if this succeeds.
+using ChunkConsumer = std::function<Result<void>(std::span<const std::byte> chunk)>;
+Result<Checksum> read_blob_file(const BlobFile& blob, const ChunkConsumer& consume_chunk);
+
 // Creates a sparse file and reads it, which allocates its page cache.
 Result<void> create_cached_file(const std::filesystem::path& path, int64_t size_bytes);
 
@@ -78,7 +82,28 @@ struct BlobMapping {
 // truncation raises SIGBUS.
 Result<BlobMapping> map_blob_file(const BlobFile& blob);
 
-// Creates or overwrites a file, and computes the digest of its content on the way.
+// Creates or overwrites a file whose digest and size are not known in advance.
+class BlobFileBuilder {
+ public:
+  static Result<std::unique_ptr<BlobFileBuilder>> create(std::filesystem::path path);
+  BlobFileBuilder(std::filesystem::path path, FileDescriptor file);
+  // Removes the file unless `finish` succeeded.
+  ~BlobFileBuilder();
+
+  Result<void> append(std::span<const std::byte> bytes);
+  // On success the caller owns the file. Does not fsync.
+  Result<BlobFile> finish();
+
+ private:
+  const std::filesystem::path path_;
+  FileDescriptor file_;
+  DigestBuilder digest_builder_;
+  ChecksumBuilder checksum_builder_;
+  int64_t size_bytes_ = 0;
+  bool is_finished_ = false;
+};
+
+// Creates or overwrites a file, and checks the digest of its content on the way.
 class BlobWriter {
  public:
   // `blob` holds the expected digest and size. `handle_write_failure` is called at each I/O error.

@@ -134,9 +134,9 @@ TEST_F(ConnectionTest, OversizedFrameIsRefusedBeforeItsPayload) {
 }
 
 TEST_F(ConnectionTest, OversizedBlobIsRefusedBeforeItsContent) {
-  const BlobOffer offer{compute_digest("blob"), kMaxBlobSizeBytes + 1};
+  const BlobOffer offer{compute_digest("blob"), kMaxStreamedBlobSizeBytes + 1};
   exchange_bytes(&credentials_, make_hello(Channel::kBlobs) + make_frame(format_blob_offer(offer)));
-  expect_rejection("size_bytes=134217729");
+  expect_rejection("size_bytes=17179869185");
 }
 
 TEST_F(ConnectionTest, StalledTransferTimesOutAndLeavesNoFile) {

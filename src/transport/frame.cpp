@@ -80,10 +80,10 @@ Result<BlobOffer> parse_blob_offer(std::string_view payload) {
                       payload.size(), kBlobOfferSizeBytes);
   }
   const auto size_bytes = load_integer<int64_t>(&payload[kDigestSizeBytes]);
-  if (size_bytes < 0 || size_bytes > kMaxBlobSizeBytes) {
+  if (size_bytes < 0 || size_bytes > kMaxStreamedBlobSizeBytes) {
     return make_error(ErrorCode::kResourceExhausted,
                       "blob has size_bytes={}; expected 0 <= size_bytes <= {}", size_bytes,
-                      kMaxBlobSizeBytes);
+                      kMaxStreamedBlobSizeBytes);
   }
   return BlobOffer{Digest(payload.substr(0, kDigestSizeBytes)), size_bytes};
 }

@@ -19,7 +19,7 @@ void check_frame(std::string_view frame) {
   }
   if (const auto offer = parse_blob_offer(payload)) {
     CHECK(format_blob_offer(*offer) == payload, "the offer changed");
-    CHECK(offer->size_bytes >= 0 && offer->size_bytes <= kMaxBlobSizeBytes,
+    CHECK(offer->size_bytes >= 0 && offer->size_bytes <= kMaxStreamedBlobSizeBytes,
           "accepted size_bytes={}", offer->size_bytes);
   }
 }

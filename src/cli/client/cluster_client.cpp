@@ -1,10 +1,14 @@
 #include "cli/client/cluster_client.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <random>
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "common/file.h"
 #include "protocol/client/pending_blob.h"
 
 namespace parareal::cli {
@@ -144,6 +148,24 @@ Result<void> ClusterClient::upload_blob(const std::string& node_url, const Diges
                                           .target = "/v1/blobs/" + format_hex(digest),
                                           .body = bytes,
                                           .content_type = "application/octet-stream"}));
+  return {};
+}
+
+Result<void> ClusterClient::upload_file(const std::string& node_url, const Digest& digest,
+                                        const std::filesystem::path& path) const {
+  const Result<FileDescriptor> file = open_file(path, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  const auto read_body = [&](int64_t offset_bytes, std::span<std::byte> bytes) -> Result<void> {
+    if (lseek(file->get(), offset_bytes, SEEK_SET) >= 0 && read_exactly(file->get(), bytes))
+      return {};
+    // Another node would not help, so the code is not kIo.
+    return Error{ErrorCode::kInvalidArgument, make_errno_error("read", path).message};
+  };
+  RETURN_IF_ERROR(send_to_node(node_url, {.method = "PUT",
+                                          .target = "/v1/blobs/" + format_hex(digest),
+                                          .content_type = "application/octet-stream",
+                                          .read_body = read_body,
+                                          .body_size_bytes = lseek(file->get(), 0, SEEK_END)}));
   return {};
 }
 

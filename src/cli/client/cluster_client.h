@@ -53,6 +53,9 @@ class ClusterClient {
                                    const nlohmann::json& body = nullptr) const;
   Result<void> upload_blob(const std::string& node_url, const Digest& digest,
                            std::span<const std::byte> bytes) const;
+  // As upload_blob, for a file of any size.
+  Result<void> upload_file(const std::string& node_url, const Digest& digest,
+                           const std::filesystem::path& path) const;
 
  private:
   // The nodes in the order in which to try them: those that failed recently come last.

@@ -21,7 +21,8 @@ constexpr double kProbeIntervalS = 1;
 // it.
 constexpr double kMaxSilenceS = 120;
 constexpr double kMaxSilencePerJobS = 180;
-constexpr long kReceiveBufferSizeBytes = 512 << 10;
+constexpr long kBufferSizeBytes = 512 << 10;
+constexpr long kPartialContentStatus = 206;
 constexpr size_t kMaxBodySizeBytes = size_t{1} << 30;
 
 using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
@@ -33,7 +34,9 @@ struct Transfer {
   const HttpCredentials& credentials;
   const HttpRequest& request;
   HttpResponse response{};
-  size_t buffered_size_bytes = 0;
+  int64_t sent_size_bytes = 0;
+  int64_t received_size_bytes = 0;
+  Result<void> callback_outcome{};
   curl_off_t transferred_size_bytes = 0;
   Stopwatch time_since_progress{};
   Stopwatch time_since_contact{};
@@ -87,18 +90,53 @@ bool is_node_responsive(const std::string& node_url, const HttpCredentials& cred
 size_t store_body(char* bytes, size_t /*element_size*/, size_t size, void* context) {
   Transfer& transfer = *static_cast<Transfer*>(context);
   curl_easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
-  const std::span<std::byte> buffer = transfer.request.response_buffer;
-  if (buffer.empty() || transfer.response.status_code != 200) {
+  const long status_code = transfer.response.status_code;
+  if (!transfer.request.handle_response_chunk || status_code / 100 != 2) {
     if (transfer.response.body.size() + size > kMaxBodySizeBytes) return 0;
     transfer.response.body.append(bytes, size);
-  } else {
-    const size_t copied_size = std::min(size, buffer.size() - transfer.buffered_size_bytes);
-    std::memcpy(buffer.data() + transfer.buffered_size_bytes, bytes, copied_size);
-    transfer.buffered_size_bytes += copied_size;
-    transfer.response.body.append(bytes + copied_size, size - copied_size);
-    if (transfer.response.body.size() > transfer.request.max_surplus_size_bytes) return 0;
+    return size;
   }
-  return size;
+  // A server may answer a range request with the whole content.
+  const int64_t offset_bytes =
+      status_code == kPartialContentStatus ? transfer.request.response_offset_bytes : 0;
+  transfer.callback_outcome = transfer.request.handle_response_chunk(
+      offset_bytes + transfer.received_size_bytes, std::as_bytes(std::span(bytes, size)));
+  transfer.received_size_bytes += static_cast<int64_t>(size);
+  return transfer.callback_outcome ? size : 0;
+}
+
+size_t read_body(char* bytes, size_t /*element_size*/, size_t capacity, void* context) {
+  Transfer& transfer = *static_cast<Transfer*>(context);
+  const size_t size =
+      std::min<size_t>(capacity, transfer.request.body_size_bytes - transfer.sent_size_bytes);
+  transfer.callback_outcome = transfer.request.read_body(
+      transfer.sent_size_bytes, std::as_writable_bytes(std::span(bytes, size)));
+  transfer.sent_size_bytes += static_cast<int64_t>(size);
+  return transfer.callback_outcome ? size : CURL_READFUNC_ABORT;
+}
+
+// libcurl sends the body again if a reused connection turns out to be closed.
+int seek_body(void* context, curl_off_t offset_bytes, int /*origin*/) {
+  static_cast<Transfer*>(context)->sent_size_bytes = offset_bytes;
+  return CURL_SEEKFUNC_OK;
+}
+
+void set_body(Transfer& transfer) {
+  const HttpRequest& request = transfer.request;
+  if (request.read_body) {
+    curl_easy_setopt(transfer.handle, CURLOPT_UPLOAD, 1L);
+    curl_easy_setopt(transfer.handle, CURLOPT_INFILESIZE_LARGE,
+                     curl_off_t{request.body_size_bytes});
+    curl_easy_setopt(transfer.handle, CURLOPT_UPLOAD_BUFFERSIZE, kBufferSizeBytes);
+    curl_easy_setopt(transfer.handle, CURLOPT_READFUNCTION, read_body);
+    curl_easy_setopt(transfer.handle, CURLOPT_READDATA, &transfer);
+    curl_easy_setopt(transfer.handle, CURLOPT_SEEKFUNCTION, seek_body);
+    curl_easy_setopt(transfer.handle, CURLOPT_SEEKDATA, &transfer);
+  } else if (request.method == "POST" || request.method == "PUT") {
+    const void* body = request.body.empty() ? static_cast<const void*>("") : request.body.data();
+    curl_easy_setopt(transfer.handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t(request.body.size()));
+    curl_easy_setopt(transfer.handle, CURLOPT_POSTFIELDS, body);
+  }
 }
 
 // libcurl calls this at least once a second. Returns nonzero to abort the transfer.
@@ -140,6 +178,10 @@ HeaderList make_headers(const HttpCredentials& credentials, const HttpRequest& r
     headers = curl_slist_append(
         headers, ("Parareal-Cluster-Id: " + format_cluster_id(credentials.cluster_id)).c_str());
   }
+  if (request.response_offset_bytes > 0) {
+    headers = curl_slist_append(
+        headers, fmt::format("Range: bytes={}-", request.response_offset_bytes).c_str());
+  }
   return {headers, curl_slist_free_all};
 }
 
@@ -178,12 +220,8 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
   }
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-  if (request.method == "POST" || request.method == "PUT") {
-    const void* body = request.body.empty() ? static_cast<const void*>("") : request.body.data();
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t(request.body.size()));
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body);
-  }
-  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBufferSizeBytes);
+  set_body(transfer);
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferSizeBytes);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, store_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_progress);
@@ -194,17 +232,13 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
   curl_easy_reset(handle);  // Drops the pointers into this frame and keeps the connections.
 
+  RETURN_IF_ERROR(transfer.callback_outcome);
   if (code != CURLE_OK && transfer.has_refused_address) {
     return make_error(ErrorCode::kUnauthenticated,
                       "api_url={} would send the token unencrypted; expected https:// or loopback",
                       node_url);
   }
   if (code != CURLE_OK) return describe_failure(code, node_url, error_detail.data());
-  if (transfer.response.status_code == 200 &&
-      transfer.buffered_size_bytes != request.response_buffer.size()) {
-    return make_error(ErrorCode::kDataLoss, "{}{} has {} bytes; expected {}", node_url,
-                      request.target, transfer.buffered_size_bytes, request.response_buffer.size());
-  }
   return std::move(transfer.response);
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -18,16 +20,23 @@ struct HttpCredentials {
   ClusterId cluster_id = 0;  // Unless it is 0, the nodes of other clusters answer 503.
 };
 
+// Gets the bytes that begin at `offset_bytes` of a stream.
+using ChunkHandler =
+    std::function<Result<void>(int64_t offset_bytes, std::span<const std::byte> bytes)>;
+
 struct HttpRequest {
   std::string method = "GET";
   std::string target;  // The path and query, already escaped.
   std::span<const std::byte> body{};
   std::string content_type = "application/json";
-  // If not empty, a successful response must have this size and is stored here.
-  std::span<std::byte> response_buffer{};
-  // The response may exceed `response_buffer` by this size. Those bytes become its body.
-  size_t max_surplus_size_bytes = 0;
-  size_t job_count = 0;  // The node validates these before it answers.
+  // If set, it replaces `body`: it fills its argument with the bytes at `offset_bytes` of a body of
+  // `body_size_bytes`. Its error ends the request and is returned.
+  std::function<Result<void>(int64_t offset_bytes, std::span<std::byte> bytes)> read_body{};
+  int64_t body_size_bytes = 0;
+  // If set, it gets the body of a successful response. Its error ends the request and is returned.
+  ChunkHandler handle_response_chunk{};
+  int64_t response_offset_bytes = 0;  // Asks for the range from here to the end.
+  size_t job_count = 0;               // The node validates these before it answers.
 };
 
 struct HttpResponse {

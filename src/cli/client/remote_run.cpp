@@ -1,9 +1,14 @@
 #include "cli/client/remote_run.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 
+#include "cli/client/blob_download.h"
 #include "common/digest.h"
+#include "common/file.h"
 #include "job/certificate_json.h"
 #include "protocol/client/pending_blob.h"
 
@@ -85,24 +90,10 @@ Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) c
   return list;
 }
 
-Result<std::vector<double>> RemoteRun::download_blob(
-    const pb::Blob& blob, const std::vector<std::string>& holder_urls) const {
-  std::vector<double> values(blob.size_bytes() / sizeof(double));
-  // Earlier releases accepted an input that ends with part of a value, and ignored those bytes.
-  const HttpRequest request{.target = get_target() + "/blobs/" + format_hex(blob.digest()),
-                            .response_buffer = std::as_writable_bytes(std::span(values)),
-                            .max_surplus_size_bytes = sizeof(double) - 1};
-  const auto download_from = [&](const std::string& node_url) -> Result<void> {
-    const Result<std::string> surplus = client_->send_to_node(node_url, request);
-    RETURN_IF_ERROR(surplus);
-    const std::string_view bytes(reinterpret_cast<const char*>(values.data()),
-                                 request.response_buffer.size());
-    const Digest digest =
-        surplus->empty() ? compute_digest(values) : compute_digest(std::string(bytes) + *surplus);
-    if (digest == blob.digest()) return {};
-    return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
-                      request.target);
-  };
+Result<void> RemoteRun::stream_blob(const pb::Blob& blob, const ChunkHandler& handle_chunk,
+                                    const std::vector<std::string>& holder_urls) const {
+  BlobDownload download(*client_, get_target(), blob, handle_chunk);
+  const auto download_from = std::bind_front(&BlobDownload::resume_from_node, &download);
   const auto download_with_fallback = [&](const std::string& node_url) -> Result<void> {
     Result<void> outcome = download_from(node_url);
     if (!is_oversized(outcome)) return outcome;
@@ -121,6 +112,30 @@ Result<std::vector<double>> RemoteRun::download_blob(
     return outcome;
   };
   RETURN_IF_ERROR(client_->retry_on_nodes(download_with_fallback, holder_urls));
+  return download.get_handler_outcome();
+}
+
+Result<void> RemoteRun::download_blob_to_file(const pb::Blob& blob,
+                                              const std::filesystem::path& path,
+                                              const std::vector<std::string>& holder_urls) const {
+  Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  RETURN_IF_ERROR(file);
+  const auto write_chunk = [&](int64_t offset_bytes,
+                               std::span<const std::byte> bytes) -> Result<void> {
+    if (lseek(file->get(), offset_bytes, SEEK_SET) >= 0 && write_exactly(file->get(), bytes))
+      return {};
+    return make_errno_error("write", path);
+  };
+  Result<void> outcome = stream_blob(blob, write_chunk, holder_urls);
+  if (outcome && close(file->release()) != 0) outcome = make_errno_error("close", path);
+  if (!outcome) unlink(path.c_str());
+  return outcome;
+}
+
+Result<std::vector<double>> RemoteRun::download_blob(
+    const pb::Blob& blob, const std::vector<std::string>& holder_urls) const {
+  std::vector<double> values(blob.size_bytes() / sizeof(double));
+  RETURN_IF_ERROR(stream_blob(blob, make_array_writer(values), holder_urls));
   return values;
 }
 

@@ -44,7 +44,15 @@ class RemoteRun {
   Result<SliceList> list_slices(int first_slice_index, double wait_s = 0) const;
   // Waits up to `wait_s` for the store to confirm the run.
   Result<nlohmann::json> get_delivery(double wait_s) const;
-  // Asks `holder_urls` first. The values have the blob's digest.
+  // Passes the blob to `handle_chunk` in order. Asks `holder_urls` first, and resumes on another
+  // node after a failure. The offset returns to 0 if the bytes had another digest, so they count
+  // only if this succeeds.
+  Result<void> stream_blob(const pb::Blob& blob, const ChunkHandler& handle_chunk,
+                           const std::vector<std::string>& holder_urls = {}) const;
+  // As stream_blob. Creates or overwrites the file, and removes it on failure. Does not fsync.
+  Result<void> download_blob_to_file(const pb::Blob& blob, const std::filesystem::path& path,
+                                     const std::vector<std::string>& holder_urls = {}) const;
+  // As stream_blob, into memory.
   Result<std::vector<double>> download_blob(const pb::Blob& blob,
                                             const std::vector<std::string>& holder_urls = {}) const;
   // As download_blob, for a blob of unknown size.

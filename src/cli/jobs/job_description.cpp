@@ -1,5 +1,6 @@
 #include "cli/jobs/job_description.h"
 
+#include "cli/client/blob_download.h"
 #include "cli/client/connection.h"
 #include "cli/client/run_checks.h"
 #include "cli/jobs/blob_upload.h"
@@ -14,12 +15,9 @@ using nlohmann::json;
 Result<std::vector<double>> download_array(const ClusterClient& client, const std::string& node_url,
                                            const pb::Blob& blob) {
   std::vector<double> values(blob.size_bytes() / sizeof(double));
-  const HttpRequest request{.target = "/v1/blobs/" + format_hex(blob.digest()),
-                            .response_buffer = std::as_writable_bytes(std::span(values))};
-  RETURN_IF_ERROR(client.send_to_node(node_url, request));
-  if (compute_digest(values) == blob.digest()) return values;
-  return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
-                    request.target);
+  RETURN_IF_ERROR(
+      BlobDownload(client, "/v1", blob, make_array_writer(values)).resume_from_node(node_url));
+  return values;
 }
 
 Result<ModelDescription> describe_model_on_cluster(LoadedJob& job, bool includes_initial_state) {

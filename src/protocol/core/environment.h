@@ -59,6 +59,8 @@ class Environment {
   virtual int64_t get_free_disk_bytes() const = 0;
   // Whether the blob has a file, possibly of a transfer in progress, and so needs no further space.
   virtual bool has_blob_file(const Digest& digest) const = 0;
+  // Whether a transfer of the blob to this node is making progress.
+  virtual bool is_receiving_blob(const Digest& /*digest*/) const { return false; }
   virtual void write_log(LogLevel level, std::string_view message) = 0;
 
   // Causes Node::handle_message on the node at `address`, which is never this node. Messages may be
