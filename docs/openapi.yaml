@@ -597,7 +597,7 @@ paths:
       operationId: downloadBlob
       x-access: viewer
       summary: A saved output, start state or input of the run, as little-endian float64, or a blob of its model.
-      description: A node that has no copy first fetches one, so a holder answers soonest.
+      description: A node that has no copy first fetches one, so a holder answers soonest. A state that thinning has released gives 409.
       parameters:
         - name: size_bytes
           in: query
@@ -949,6 +949,10 @@ components:
           additionalProperties: { type: number, minimum: 1.0e-30, maximum: 1.0e+30 }
         retention_days: { type: number, minimum: 0.000001, maximum: 36500 }
         deliver_to: { type: string, maxLength: 512, description: "STORE or STORE/PREFIX; see docs/delivery.md." }
+        keep_every_slices:
+          type: integer
+          minimum: 1
+          description: Only every Nth end state and the last stay; see docs/jobs.md.
         create_timeout_s: { type: number, minimum: 0, maximum: 2592000, default: 600 }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
@@ -1036,6 +1040,9 @@ components:
         awaits_cpu_class:
           const: true
           description: Present until the run gets its `cpu_class`, which changes `problem_sha256`.
+        keep_every_slices: { type: integer, description: Present if the job has that key. }
+        thinned: { type: boolean, description: "With `keep_every_slices`: whether all slices are thinned." }
+        thinned_slice_count: { type: integer, description: "With `keep_every_slices`: the first slices, whose omitted states are released." }
         awaits_model: { const: true, description: Present while it waits for `parareal model attach`. }
         record_holders: { $ref: "#/components/schemas/Strings" }
         retired_holder_count:
@@ -1196,6 +1203,8 @@ components:
         saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         holders: { $ref: "#/components/schemas/Strings", description: Nodes with the end state. }
         holder_urls: { $ref: "#/components/schemas/Strings", description: Of the live ones. }
+        released: { const: true, description: Present once thinning has released the end state. }
+        start_released: { const: true, description: Likewise for the start state. }
         start_holders: { $ref: "#/components/schemas/Strings" }
         start_holder_urls: { $ref: "#/components/schemas/Strings" }
         diagnostics_sha256: { type: string, description: The blob with the slice's sums and snapshots. Absent without any. }
@@ -1229,6 +1238,7 @@ components:
         work_ratio: { type: number }
         storage_bytes: { type: integer }
         delivered_bytes: { type: integer, description: "Its records in the store of deliver_to, before compression." }
+        kept_bytes: { type: integer, description: "All copies of its states and means, once it is complete and thinned." }
         bundle_bytes: { type: integer, description: One copy of its bundle. }
         details: { type: object, description: "With `job=1`, the fields that it adds to a run's status." }
         result_bytes: { type: integer, description: One copy of every slice's end state. }

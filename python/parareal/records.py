@@ -60,6 +60,8 @@ class RunStatus:
     error_code: str | None
     error_message: str | None
     delivery: Delivery | None = None
+    thinned: bool = False
+    """Whether all states that the job's keep_every_slices omits are released."""
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -79,6 +81,7 @@ class RunStatus:
             error_code=error.get("code"),
             error_message=error.get("message"),
             delivery=Delivery.parse_json(document["delivery"]) if "delivery" in document else None,
+            thinned=document.get("thinned", False),
         )
 
 
@@ -118,6 +121,8 @@ class AcceptedSlice:
     error_bound: float
     holders: tuple[str, ...]
     holder_urls: tuple[str, ...]
+    released: bool = False
+    """Whether the job's keep_every_slices had released the end state when the slice was listed."""
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -127,6 +132,7 @@ class AcceptedSlice:
             error_bound=document["error_bound"],
             holders=tuple(document["holders"]),
             holder_urls=tuple(document["holder_urls"]),
+            released=document.get("released", False),
         )
 
 

@@ -80,9 +80,12 @@ class Run:
         """Like `iterate_slices`, with the result of `read_state` for each slice.
 
         A few states are downloaded ahead, in parallel, while the caller processes the current one.
+        With the job key keep_every_slices, only the kept slices are yielded, since the others may
+        be released at any time.
         """
         with ThreadPoolExecutor(_PREFETCH_COUNT) as executor:
-            for batch in self._iterate_batches(first_slice_index, timeout_s):
+            for slices in self._iterate_batches(first_slice_index, timeout_s):
+                batch = [accepted for accepted in slices if self._keeps_state(accepted)]
                 downloads = (executor.submit(self.read_state, accepted) for accepted in batch)
                 pending_downloads = deque(islice(downloads, _PREFETCH_COUNT))
                 for accepted in batch:
@@ -124,6 +127,9 @@ class Run:
 
         Returns read-only float64 values in the model's shape, such as (nz, ny, nx), with 0 on
         land. `numpy.asarray` wraps them without a copy.
+
+        Raises:
+            RefusedError: If keep_every_slices has released the state.
         """
         content = self._transport.download_blob(
             f"{self._target}/blobs/{accepted_slice.sha256}",
@@ -256,6 +262,11 @@ class Run:
                 return
             raise
         self._transport.request_json("DELETE", self._target)
+
+    def _keeps_state(self, accepted_slice: AcceptedSlice) -> bool:
+        end_index = accepted_slice.slice_index + 1
+        interval: int = self._details.get("keep_every_slices", 1)
+        return end_index % interval == 0 or end_index == int(self._details["slice_count"])
 
     def _iterate_batches(
         self, first_slice_index: int, timeout_s: float | None

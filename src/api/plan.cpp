@@ -56,6 +56,7 @@ json format_planned_job(const pb::Job& job, const RunForecast& run) {
           {"result_bytes", run.result_size_bytes},
           {"storage_bytes", run.storage_size_bytes},
           {"delivered_bytes", estimate_delivered_bytes(job)},
+          {"kept_bytes", estimate_kept_bytes(job.problem(), job.keep_every_slices())},
           {"bundle_bytes", count_bundle_bytes(job.problem())},
           {"warnings", get_problem_warnings(job.problem())}};
 }

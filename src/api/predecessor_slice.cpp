@@ -5,6 +5,7 @@
 #include "api/predecessor_reader.h"
 #include "common/run_id.h"
 #include "job/slice_selector.h"
+#include "protocol/slices/thinning.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
 
@@ -82,7 +83,12 @@ void resolve_predecessor_slice(Backend& backend, const pb::Job& job, const std::
     if (!answer) return callback(answer.error());
     const Result<SavedState> state = select_state(job, answer->run());
     if (!state) return callback(state.error());
-    start_from_state(backend, job, *state, callback);
+    const auto handle_job = [&backend, job, request_id, callback](const Result<pb::Job>& started) {
+      if (started || request_id.empty() || !is_released_state_error(started.error()))
+        return callback(started);
+      start_as_submitted_run(backend, job, compute_run_id(request_id), started.error(), callback);
+    };
+    start_from_state(backend, job, *state, handle_job);
   };
   send_node_request(backend, make_predecessor_request(job.predecessor_run_id()), handle_answer);
 }

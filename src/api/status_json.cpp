@@ -118,6 +118,10 @@ json format_run(const pb::RunStatus& run) {
       !run.model_bundle().is_attached() && is_active(run)) {
     document["awaits_cpu_class"] = true;
   }
+  if (run.keep_every_slices() > 0)
+    document.update({{"keep_every_slices", run.keep_every_slices()},
+                     {"thinned", run.thinned_slice_count() == run.slice_count()},
+                     {"thinned_slice_count", run.thinned_slice_count()}});
   if (run.has_model_bundle()) document.update(format_bundle_status(run.model_bundle()));
   if (!run.deliver_to().empty()) document["delivery"] = format_delivery(run);
   if (run.awaits_model()) document["awaits_model"] = true;
@@ -226,6 +230,8 @@ json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluste
       slice["error_bound"] = run.total_error_bounds(index);
     }
     slice["saved_at_ms"] = saved_slice.saved_at_ms();
+    if (saved_slice.is_output_released()) slice["released"] = true;
+    if (saved_slice.is_start_state_released()) slice["start_released"] = true;
     add_holders(slice, "", saved_slice.output_copies(), live_urls);
     add_holders(slice, "start_", saved_slice.start_state_copies(), live_urls);
     if (saved_slice.certificate().has_diagnostics()) {

@@ -141,7 +141,7 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                          .work_ratio = std::lerp(estimate_remaining_work_ratio(input),
                                                  input.work_ratio, accepted_share),
                          .result_size_bytes = problem.state_size_bytes() * problem.slice_count(),
-                         .storage_size_bytes = estimate_storage_bytes(problem)});
+                         .storage_size_bytes = estimate_storage_bytes(input.job)});
     if (storage_node_count == 0) continue;
     forecasts.back().storage_transfer_s = (1 - accepted_share) * estimate_saved_bytes(problem) /
                                           (storage_node_count * costs.transfer_bytes_per_s);

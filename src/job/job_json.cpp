@@ -301,6 +301,8 @@ Result<pb::Job> parse_job(const json& document) {
   job.set_retention_days(
       reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0));
   job.set_deliver_to(read_delivery_target(reader));
+  job.set_keep_every_slices(
+      static_cast<int>(reader.get_integer("keep_every_slices", 1, kMaxSliceCount, 0)));
   job.set_create_timeout_s(reader.get_number("create_timeout_s", 0, kMaxSolveTimeoutS, 0));
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
@@ -352,6 +354,7 @@ json format_job(const pb::Job& job) {
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (!job.deliver_to().empty()) document["deliver_to"] = job.deliver_to();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
+  if (job.keep_every_slices() > 0) document["keep_every_slices"] = job.keep_every_slices();
   if (job.create_timeout_s() > 0)
     document["create_timeout_s"] = format_number(job.create_timeout_s());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());

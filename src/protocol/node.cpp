@@ -7,6 +7,7 @@
 #include "protocol/client/data_set_maintainer.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/thinned_pin_releaser.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
@@ -104,6 +105,7 @@ struct Node::Components {
     records.handle_tick();
     if (!runtime.is_compute_node()) releaser.handle_tick();
     data_sets.handle_tick();
+    thinned_pins.handle_tick();
     departures.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
     if (pause > Duration(0)) last_sweep_time = runtime.get_time();
@@ -183,6 +185,7 @@ struct Node::Components {
   WorkHandover work_handover{context, exchange, scheduler, leaders, slices};
   CopyReleaser releaser{context, blobs};
   DataSetMaintainer data_sets{context, records};
+  ThinnedPinReleaser thinned_pins{context, blobs, copies};
   DepartureService departures{context, blobs, records};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;

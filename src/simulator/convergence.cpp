@@ -39,7 +39,8 @@ std::string find_missing_copy(SimulatedCluster& cluster, const pb::RunStatus& st
                               const std::set<std::string>& excluded_names) {
   std::vector<Digest> digests;
   for (const pb::SavedSlice& slice : status.slices()) {
-    digests.push_back(slice.certificate().output().digest());
+    const Digest& digest = slice.certificate().output().digest();
+    if (!cluster.get_checker().may_be_released(status.run_id(), digest)) digests.push_back(digest);
     if (slice.certificate().has_diagnostics()) {
       digests.push_back(slice.certificate().diagnostics().digest());
     }
@@ -137,6 +138,10 @@ std::string find_pending_repair(SimulatedCluster& cluster, const std::string& ru
     return fmt::format("run {} does not expire", run_id);
   }
   if (status.degraded_slice_count() > 0) return fmt::format("run {} stays degraded", run_id);
+  if (status.keep_every_slices() > 1 && status.state() == pb::RUN_STATE_COMPLETE &&
+      status.thinned_slice_count() < status.slice_count()) {
+    return fmt::format("run {} is not thinned", run_id);
+  }
   const std::string missing_copy = find_missing_copy(cluster, status, excluded_names);
   return missing_copy.empty() ? find_stale_reference(cluster, run_id) : missing_copy;
 }
@@ -176,7 +181,9 @@ std::set<Digest> get_saved_digests(const HistoryChecker& checker) {
     if (run.reference == nullptr || run.knowledge.is_deleted) continue;
     for (const pb::Certificate& certificate : run.reference->get_certificates()) {
       for (const BlobRole role : list_blob_roles(certificate)) {
-        digests.insert(get_blob(certificate, role).digest());
+        const Digest& digest = get_blob(certificate, role).digest();
+        if (run.knowledge.state != pb::RUN_STATE_COMPLETE || !checker.is_thinnable(run_id, digest))
+          digests.insert(digest);
       }
     }
   }

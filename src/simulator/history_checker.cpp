@@ -1,11 +1,14 @@
 #include "simulator/history_checker.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "protocol/membership/membership.h"
 #include "protocol/node.h"
+#include "protocol/record/record_state.h"
 #include "protocol/slices/saved_blobs.h"
+#include "scheme/selection/method.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -41,6 +44,26 @@ bool pins_required_blob(const HistoryChecker::RunHistory& run, const pb::StoredP
   }
   return std::ranges::any_of(run.reference->get_problem().model().inputs(),
                              [&](const auto& input) { return input.blob().digest() == digest; });
+}
+
+// Whether the first `slice_count` slices have the blob, and only as a state that keep_every_slices
+// omits. This does not use protocol/slices/thinning.h, which it checks.
+bool is_omitted_output(const HistoryChecker::RunHistory& run, const Digest& digest,
+                       int slice_count) {
+  bool is_output = false;
+  for (const pb::Certificate& certificate :
+       std::views::take(run.reference->get_certificates(), slice_count)) {
+    const int end_index = certificate.slice_index() + 1;
+    if (certificate.start_state().digest() == digest && (end_index == 1 || certificate.jump() > 0))
+      return false;
+    if (certificate.output().digest() != digest) continue;
+    if (end_index % run.keep_every_slices == 0 ||
+        end_index == run.reference->get_problem().slice_count()) {
+      return false;
+    }
+    is_output = true;
+  }
+  return is_output;
 }
 
 }  // namespace
@@ -139,10 +162,11 @@ void HistoryChecker::check_error(const pb::ClientRequest& request,
   if (has_error(response, ErrorCode::kNotFound)) {
     return check_absence(run_id, get_knowledge(snapshot, run_id));
   }
-  const bool is_valid_conflict = has_error(response, ErrorCode::kConflict) &&
-                                 request.has_submit() &&
-                                 (run.serialized_jobs.size() > 1 || run.may_be_deleted ||
-                                  !request.submit().job().data_set_ids().empty());
+  const bool is_valid_conflict =
+      has_error(response, ErrorCode::kConflict) &&
+      (request.has_submit() ? run.serialized_jobs.size() > 1 || run.may_be_deleted ||
+                                  !request.submit().job().data_set_ids().empty()
+                            : may_be_released(run_id, request.fetch_blob().digest()));
   loop_.require(is_valid_conflict, "answer: unexpected error_code={} for run {}: {}",
                 response.error_code(), run_id, response.error_message());
 }
@@ -185,6 +209,7 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
   }
   if (!check_identity(status, run)) return;
   run.knowledge.has_left_queue = run.reference == run.started_reference;
+  run.keep_every_slices = status.keep_every_slices();
   check_outcome(status, run);
   check_progress(status, earlier, run);
 }
@@ -300,7 +325,8 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
 void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredPin& pin) {
   const auto run = runs_.find(pin.run_id());
   if (run == runs_.end() || !run->second.knowledge.is_known || run->second.may_be_deleted ||
-      may_be_lost(pin.run_id()) || !pins_required_blob(run->second, pin)) {
+      may_be_lost(pin.run_id()) || !pins_required_blob(run->second, pin) ||
+      may_be_released(pin.run_id(), pin.digest())) {
     return;
   }
   std::set<std::string_view> failure_domains;
@@ -322,7 +348,8 @@ void HistoryChecker::check_removal(const pb::Member& member) {
   }
   for (const auto& [digest, slice] : saved_outputs_) {
     const auto& [run_id, slice_index] = slice;
-    if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) continue;
+    if (runs_[run_id].may_be_deleted || may_be_lost(run_id) || may_be_released(run_id, digest))
+      continue;
     bool has_copy = false;
     for (const auto& [name, entry] : disks_) {
       has_copy |=
@@ -335,10 +362,41 @@ void HistoryChecker::check_removal(const pb::Member& member) {
   }
 }
 
+bool HistoryChecker::is_thinnable(const std::string& run_id, const Digest& digest) const {
+  const RunHistory& run = runs_.at(run_id);
+  return run.keep_every_slices > 1 &&
+         is_omitted_output(run, digest, run.reference->get_problem().slice_count());
+}
+
+bool HistoryChecker::may_be_released(const std::string& run_id, const Digest& digest) const {
+  const RunHistory& run = runs_.at(run_id);
+  if (run.keep_every_slices < 2) return false;
+  const pb::Problem& problem = run.reference->get_problem();
+  bool may_be_complete = run.may_be_deleted;
+  int stored_count = 0;
+  for (const auto& [node_name, entry] : disks_) {
+    const auto& rows = entry.disk->get_image().metadata;
+    const auto row = rows.find(kRecordKeyPrefix + run_id);
+    pb::StoredRecord record;
+    may_be_complete |= row != rows.end() && record.ParseFromString(row->second) &&
+                       record.decided().summary().state() == pb::RUN_STATE_COMPLETE;
+    while (rows.contains(get_saved_slice_key_prefix(run_id) + std::to_string(stored_count)))
+      ++stored_count;
+  }
+  if (may_be_complete && is_thinnable(run_id, digest)) return true;
+  stored_count = std::min(stored_count, problem.slice_count());
+  if (get_method(problem) != Method::kSequential || stored_count < 3) return false;
+  const auto& certificates = run.reference->get_certificates();
+  return is_omitted_output(run, digest, stored_count) &&
+         certificates[stored_count - 1].output().digest() != digest &&
+         certificates[stored_count - 2].output().digest() != digest;
+}
+
 // Only a fault may leave a saved output with fewer than two fsynced copies.
 void HistoryChecker::check_copies(const std::string& run_id, int slice_index,
                                   const Digest& digest) {
-  if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) return;
+  if (runs_[run_id].may_be_deleted || may_be_lost(run_id) || may_be_released(run_id, digest))
+    return;
   std::set<std::string_view> failure_domains;
   for (const auto& [node_name, entry] : disks_) {
     if (entry.disk->has_durable_blob(digest) || entry.disk->get_destroyed_copy_count(digest) > 0) {

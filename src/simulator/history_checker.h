@@ -40,6 +40,7 @@ class HistoryChecker {
     const ReferenceRun* provisional_reference = nullptr;
     const ReferenceRun* started_reference = nullptr;
     std::string predecessor_run_id;
+    int keep_every_slices = 0;  // As clients have seen it.
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     // Several nodes were removed before its acknowledgement, perhaps most of its first holders.
@@ -78,6 +79,11 @@ class HistoryChecker {
   void check_removal(const pb::Member& member);
 
   const std::map<std::string, RunHistory>& get_runs() const { return runs_; }
+  // Whether the job lets its run release the blob eventually.
+  bool is_thinnable(const std::string& run_id, const Digest& digest) const;
+  // Whether the blob is thinnable, and a disk has the run as complete or, if it is sequential, has
+  // the second slice after it.
+  bool may_be_released(const std::string& run_id, const Digest& digest) const;
   // Whether any submitted job has this input.
   bool is_input_blob(const Digest& digest) const { return input_digests_.contains(digest); }
 

@@ -37,6 +37,8 @@ pb::Job Workload::draw_job(const pb::Problem& problem) {
   job.set_owner(fmt::format("analyst-{}", random_.draw_integer(0, 1)));
   if (random_.draw_boolean(0.3)) job.set_retention_days(kLongRetentionDays);
   if (random_.draw_boolean(0.05)) job.set_retention_days(10 * random_.draw_fraction() / kDayS);
+  if (random_.draw_boolean(0.3))
+    job.set_keep_every_slices(static_cast<int>(random_.draw_integer(1, 6)));
   return job;
 }
 

@@ -126,6 +126,16 @@ def test_map_shows_each_state_with_its_date_on_one_scale_and_north_up(browser, s
     assert north[2] > north[0] and south[0] > south[2]
 
 
+def test_map_of_a_thinned_run_shows_the_next_kept_state(browser, server):
+    server.runs[3].update(keep_every_slices=4, thinned_slice_count=6)
+    open_dashboard(browser, server, f"&run={3:016x}")
+    browser.get_element("#map-slider").send_keys(Keys.HOME)
+    browser.wait_for_text("#map-label", "start state")
+    for key_count, label in ((1, "end of slice 3"), (4, "end of slice 6"), (3, "end of slice 7")):
+        browser.get_element("#map-slider").send_keys(Keys.RIGHT * key_count)
+        browser.wait_for_text("#map-label", label)
+
+
 def test_page_follows_progress_an_outage_and_a_deletion(browser, server):
     open_dashboard(browser, server)
     run = server.runs[0]

@@ -44,6 +44,14 @@ function getLayerShape(run) {
   return [1, ...run.state_shape].slice(-2);
 }
 
+// The boundary itself or, in a thinned run, the next one that is kept.
+function findKeptBoundary({ run, slices }, boundaryIndex) {
+  const thinnedCount = run.thinned_slice_count ?? 0;
+  if (boundaryIndex > thinnedCount || thinnedCount === 0) return boundaryIndex;
+  const interval = run.keep_every_slices;
+  return Math.min(Math.ceil(boundaryIndex / interval) * interval, thinnedCount + 1, slices.length);
+}
+
 // Boundary 0 is the start state, and boundary i + 1 is the end of slice i. A state holds exactly 0
 // where it is undefined, such as on land.
 async function fetchLayer({ run, slices }, boundaryIndex) {
@@ -67,7 +75,7 @@ function mergeRanges(ranges) {
 // Fetches the samples from `firstSampleIndex` up to `sampleCount`. Omits any unavailable state.
 async function fetchScaleSamples(source, firstSampleIndex, sampleCount) {
   const getBoundaryIndex = (_, sampleIndex) =>
-    Math.floor(((sampleIndex * GOLDEN_RATIO) % 1) * source.slices.length);
+    findKeptBoundary(source, Math.floor(((sampleIndex * GOLDEN_RATIO) % 1) * source.slices.length));
   const indexes =
     new Set(Array.from({ length: sampleCount }, getBoundaryIndex).slice(firstSampleIndex));
   const outcomes = await Promise.allSettled([...indexes].map((index) => fetchLayer(source, index)));
@@ -141,20 +149,21 @@ export class SurfaceMap {
     const index = this.#slider.valueAsNumber;
     if (this.#isLoading || !source?.slices.length || index === this.#shownIndex) return;
     const isCurrent = () => this.#source?.run.run_id === source.run.run_id;
-    const label = index === 0 ? "start state" : `end of slice ${index - 1}`;
+    const keptIndex = findKeptBoundary(source, index);
+    const label = index === 0 ? "start state" : `end of slice ${keptIndex - 1}`;
     this.#isLoading = true;
     this.#lastLoadTimeMs = performance.now();
     try {
       const sampleCount = this.#followsLastSlice ? INITIAL_SAMPLE_COUNT : SLIDER_SAMPLE_COUNT;
       const [layer, samples] = await Promise.all(
-        [fetchLayer(source, index), fetchScaleSamples(source, this.#sampleCount, sampleCount)]);
+        [fetchLayer(source, keptIndex), fetchScaleSamples(source, this.#sampleCount, sampleCount)]);
       if (isCurrent()) {
         this.#sampleCount = Math.max(this.#sampleCount, sampleCount);
         this.#scale = mergeRanges([this.#scale ?? layer, layer, ...samples]);
         this.#shownLayer = layer;
         this.#drawShownLayer();
         setText("map-label", label);
-        setText("map-time", formatModelTime(source.run, index));
+        setText("map-time", formatModelTime(source.run, keptIndex));
         this.#slider.ariaValueText = label;
         this.#shownIndex = index;
       }

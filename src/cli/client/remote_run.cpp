@@ -85,7 +85,7 @@ Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) c
     list.slices.push_back({*std::move(certificate), slice.at("holders"), slice.at("holder_urls"),
                            slice.at("start_holder_urls"),
                            slice.value("diagnostics_holder_urls", std::vector<std::string>()),
-                           slice.at("error_bound")});
+                           slice.at("error_bound"), slice.value("released", false)});
   }
   return list;
 }

@@ -17,6 +17,7 @@ struct SavedSlice {
   std::vector<std::string> start_holder_urls;
   std::vector<std::string> diagnostics_holder_urls;
   double total_error_bound;  // With the error that the run inherits.
+  bool is_released = false;  // Its output, by the thinning of the run.
 };
 
 struct SliceList {

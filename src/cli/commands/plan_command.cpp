@@ -31,7 +31,8 @@ std::string format_limits(const json& plan) {
 }
 
 std::string format_plan(const json& plan) {
-  std::vector<std::vector<std::string>> rows{{"NAME", "W", "STORAGE", "SERIAL", "DURATION"}};
+  std::vector<std::vector<std::string>> rows{
+      {"NAME", "W", "STORAGE", "KEPT", "SERIAL", "DURATION"}};
   std::string scheme_lines;
   int64_t delivered_bytes = 0;
   for (const json& job : plan.at("jobs")) {
@@ -41,7 +42,7 @@ std::string format_plan(const json& plan) {
                                   summarize_scheme(job["scheme"]));
     }
     rows.push_back({job.at("name"), fmt::format("{:.2f}", job.at("work_ratio").get<double>()),
-                    format_size(job.at("storage_bytes")),
+                    format_size(job.at("storage_bytes")), format_size(job.at("kept_bytes")),
                     format_optional_duration(job, "serial_duration_s"),
                     format_optional_duration(job, "duration_s")});
   }

@@ -96,6 +96,11 @@ std::string format_status(const json& status) {
     text += fmt::format("\nbundle {:.16}, isolation {}", status["bundle_sha256"].get<std::string>(),
                         status.at("isolation").get<std::string>());
   }
+  if (const int interval = status.value("keep_every_slices", 1); interval > 1) {
+    text += fmt::format("\n{} of {} slices thinned to keep_every_slices={}",
+                        status.at("thinned_slice_count").dump(), status.at("slice_count").dump(),
+                        interval);
+  }
   if (status.contains("stall_cause"))
     text += "\nstalled: " + status["stall_cause"].get<std::string>();
   if (const int count = status.value("recomputing_slice_count", 0); count > 0) {

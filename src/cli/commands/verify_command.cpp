@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/results/verification.h"
 #include "cli/support/console.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal::cli {
 namespace {
@@ -10,6 +11,8 @@ std::string format_report(const nlohmann::json& report) {
   std::string text =
       fmt::format("{} {}verified: {} slices, ", report.at("run_id").get<std::string>(),
                   report.at("partial") ? "PARTIAL result " : "", report.at("slice_count").dump());
+  if (report.contains("released_slice_count"))
+    text += fmt::format("{} of them released, ", report["released_slice_count"].dump());
   if (report.contains("true_error")) {
     text += fmt::format("true error {:.3g} <= ", report["true_error"].get<double>());
   }
@@ -37,11 +40,21 @@ struct VerifyCommand {
     connection.add_options(command);
   }
 
+  Result<nlohmann::json> verify_run(const RemoteRun& run) const {
+    Result<SavedResult> result = SavedResult::open(run, read_options);
+    RETURN_IF_ERROR(result);
+    return verify_result(*result, options);
+  }
+
   Result<ExitCode> execute() {
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
-    Result<SavedResult> result = SavedResult::open(*run, read_options);
-    Result<nlohmann::json> report = result ? verify_result(*result, options) : result.error();
+    Result<nlohmann::json> report = verify_run(*run);
+    // The run may have been thinned meanwhile.
+    if (!report && is_released_state_error(report.error())) {
+      read_options.reads_only_kept_states = true;
+      report = verify_run(*run);
+    }
     if (!report && report.error().code == ErrorCode::kDataLoss) {
       const std::string& message = report.error().message;
       print_result({{"run_id", run->get_id()},

@@ -10,11 +10,13 @@ namespace {
 constexpr double kLongPollS = 20;
 
 nlohmann::json format_accepted_event(const SavedSlice& slice) {
-  return {{"event", "accepted"},
-          {"slice_index", slice.certificate.slice_index()},
-          {"sha256", format_hex(slice.certificate.output().digest())},
-          {"error_bound", slice.total_error_bound},
-          {"holders", slice.holder_names}};
+  nlohmann::json event{{"event", "accepted"},
+                       {"slice_index", slice.certificate.slice_index()},
+                       {"sha256", format_hex(slice.certificate.output().digest())},
+                       {"error_bound", slice.total_error_bound},
+                       {"holders", slice.holder_names}};
+  if (slice.is_released) event["released"] = true;
+  return event;
 }
 
 struct WatchCommand {

@@ -173,7 +173,7 @@ Result<void> validate_jobs_locally(std::vector<LoadedJob>& jobs) {
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
     if (can_validate_locally(copy)) RETURN_IF_ERROR(describe_model(copy));
-    jobs[index].storage_bytes = estimate_storage_bytes(copy.get_problem());
+    jobs[index].storage_bytes = estimate_storage_bytes(copy.job);
     jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};
   };

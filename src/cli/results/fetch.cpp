@@ -1,6 +1,7 @@
 #include "cli/results/fetch.h"
 
 #include "cli/support/parallel.h"
+#include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -9,51 +10,99 @@ namespace {
 using Pipeline = OrderedPipeline<PreparedState>;
 using StateSink = std::function<Result<void>(StateRecord)>;
 
-Result<void> produce_states(const SavedResult& result, int slice_index,
-                            const std::vector<int64_t>& steps, const StateSink& emit) {
-  const pb::Problem& problem = result.get_job().get_problem();
-  std::vector<double> state;
-  int64_t state_step = get_step_range(problem, slice_index).first_step_index;
-  for (const int64_t step : steps) {
-    if (step == get_end_step_index(problem, slice_index)) {
-      Result<std::vector<double>> output = result.download_output(slice_index);
-      RETURN_IF_ERROR(output);
-      const Digest& digest = result.get_slices()[slice_index].certificate.output().digest();
-      RETURN_IF_ERROR(emit({slice_index, step, *std::move(output), digest}));
-      break;
+// Downloads or regenerates the states of slices that have the same find_regeneration_start.
+class StateReader {
+ public:
+  explicit StateReader(const SavedResult& result) : result_(result) {}
+
+  // The slices and `steps` ascend. A regenerated state is checked by solving on to its slice's end.
+  Result<void> read_states(int slice_index, const std::vector<int64_t>& steps,
+                           const StateSink& emit) {
+    for (const int64_t step : steps) {
+      if (step == get_end_step_index(problem_, slice_index) && result_.has_output(slice_index)) {
+        Result<std::vector<double>> output = result_.download_output(slice_index);
+        RETURN_IF_ERROR(output);
+        const Digest& digest = result_.get_slices()[slice_index].certificate.output().digest();
+        RETURN_IF_ERROR(emit({slice_index, step, *std::move(output), digest}));
+        break;
+      }
+      if (state_.empty()) RETURN_IF_ERROR(download_start_state(slice_index));
+      RETURN_IF_ERROR(advance_to_step(step));
+      RETURN_IF_ERROR(emit({slice_index, step, state_, compute_digest(state_)}));
     }
-    if (state.empty()) {
-      Result<std::vector<double>> start_state = result.download_start_state(slice_index);
-      RETURN_IF_ERROR(start_state);
-      state = *std::move(start_state);
-    }
-    RETURN_IF_ERROR(result.get_solvers().advance_fine(state, state_step, step - state_step));
-    state_step = step;
-    RETURN_IF_ERROR(emit({slice_index, step, state, compute_digest(state)}));
+    if (state_.empty() || step_index_ <= get_step_range(problem_, slice_index).first_step_index)
+      return {};
+    return advance_to_step(get_end_step_index(problem_, slice_index));
   }
-  if (state_step == get_step_range(problem, slice_index).first_step_index) return {};
-  return result.check_solvers(slice_index, state_step, std::move(state));
+
+ private:
+  Result<void> download_start_state(int slice_index) {
+    const int first_index = result_.find_regeneration_start(slice_index);
+    Result<std::vector<double>> start_state = result_.download_start_state(first_index);
+    RETURN_IF_ERROR(start_state);
+    state_ = *std::move(start_state);
+    step_index_ = get_step_range(problem_, first_index).first_step_index;
+    return {};
+  }
+
+  Result<void> advance_to_step(int64_t target_step_index) {
+    while (step_index_ < target_step_index) {
+      const int slice_index = find_slice_index(problem_, step_index_);
+      const int64_t end_step_index = get_end_step_index(problem_, slice_index);
+      RETURN_IF_ERROR(end_step_index <= target_step_index
+                          ? result_.regenerate_output(slice_index, step_index_, state_)
+                          : result_.get_solvers().advance_fine(state_, step_index_,
+                                                               target_step_index - step_index_));
+      step_index_ = std::min(end_step_index, target_step_index);
+    }
+    return {};
+  }
+
+  const SavedResult& result_;
+  const pb::Problem& problem_ = result_.get_job().get_problem();
+  std::vector<double> state_;
+  int64_t step_index_ = 0;
+};
+
+// The chain's last slice is regenerated instead.
+std::set<int64_t> list_released_steps(const RunChain& chain) {
+  std::set<int64_t> steps;
+  for (const SavedResult& result : chain.results) {
+    const bool is_last = &result == &chain.results.back();
+    for (int index = 0; index + is_last < std::ssize(result.get_slices()); ++index) {
+      if (!result.has_output(index))
+        steps.insert(get_end_step_index(result.get_job().get_problem(), index));
+    }
+  }
+  return steps;
 }
 
 Result<void> write_states(const SavedResult& result, const StepSelection& selection,
                           int slice_offset, int thread_count, ResultOutput& output) {
   const pb::Problem& problem = result.get_job().get_problem();
-  std::vector<int> slice_indexes;
+  std::vector<std::vector<int>> slice_groups;  // Each has one StateReader.
+  int last_start_index = -1;
   for (int index = 0; index < std::ssize(result.get_slices()); ++index) {
-    if (!selection.list_steps(problem, index).empty()) slice_indexes.push_back(index);
+    if (selection.list_steps(problem, index).empty()) continue;
+    const int start_index = result.find_regeneration_start(index);
+    if (std::exchange(last_start_index, start_index) != start_index) slice_groups.emplace_back();
+    slice_groups.back().push_back(index);
   }
-  const auto produce = [&](int index, const Pipeline::Sink& emit) {
+  const auto produce = [&](int index, const Pipeline::Sink& emit) -> Result<void> {
     const auto prepare_and_emit = [&](StateRecord record) -> Result<void> {
       record.slice_index += slice_offset;
       Result<PreparedState> state = output.prepare(std::move(record));
       RETURN_IF_ERROR(state);
       return emit(*std::move(state));
     };
-    const int slice_index = slice_indexes[index];
-    return produce_states(result, slice_index, selection.list_steps(problem, slice_index),
-                          prepare_and_emit);
+    StateReader reader(result);
+    for (const int slice_index : slice_groups[index]) {
+      RETURN_IF_ERROR(reader.read_states(slice_index, selection.list_steps(problem, slice_index),
+                                         prepare_and_emit));
+    }
+    return {};
   };
-  return Pipeline::run(static_cast<int>(slice_indexes.size()), thread_count, produce,
+  return Pipeline::run(static_cast<int>(slice_groups.size()), thread_count, produce,
                        [&](const PreparedState& state) { return output.append(state); });
 }
 
@@ -83,13 +132,12 @@ Result<void> write_run(SavedResult& result, const StepSelection& selection, int 
                                     : Result<void>();
 }
 
-}  // namespace
-
-Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& read_options,
-                                    const OutputOptions& output_options,
-                                    const ChainOptions& chain_options) {
+Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read_options,
+                                   OutputOptions output_options,
+                                   const ChainOptions& chain_options) {
   Result<RunChain> chain = open_run_chain(run, chain_options, read_options, output_options);
   RETURN_IF_ERROR(chain);
+  output_options.steps.released_steps = list_released_steps(*chain);
   SavedResult& last = chain->results.back();
   const Result<ModelDescription> model =
       output_options.needs_model() ? last.load_model_description() : ModelDescription{};
@@ -112,9 +160,24 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
                       std::back_inserter(slices));
   }
   Result<nlohmann::json> summary = (*output)->finish(slices);
-  if (summary)
-    summary->update({{"run_id", last.get_run().get_id()}, {"slice_count", slices.size()}});
+  RETURN_IF_ERROR(summary);
+  summary->update({{"run_id", last.get_run().get_id()}, {"slice_count", slices.size()}});
+  if ((*output)->needs_states() && selection.is_default() && !selection.released_steps.empty())
+    (*summary)["released_slice_count"] = selection.released_steps.size();
   return summary;
+}
+
+}  // namespace
+
+Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& read_options,
+                                    const OutputOptions& output_options,
+                                    const ChainOptions& chain_options) {
+  Result<nlohmann::json> summary = fetch_chain(run, read_options, output_options, chain_options);
+  if (summary || !is_released_state_error(summary.error())) return summary;
+  // The run was thinned meanwhile.
+  ReadOptions retry_options = read_options;
+  retry_options.reads_only_kept_states = true;
+  return fetch_chain(run, retry_options, output_options, chain_options);
 }
 
 }  // namespace parareal::cli

@@ -33,6 +33,10 @@ std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_
                                                     summary.at("step_index").get<int64_t>(),
                                                     summary.at("sha256").get<std::string>())
                                       : fmt::format("{} states", state_count);
+  if (summary.contains("released_slice_count")) {
+    text += fmt::format(" (without the {} that keep_every_slices releases)",
+                        summary.at("released_slice_count").dump());
+  }
   if (summary.contains("error_bound")) {
     text += fmt::format(", error bound {:.3g}", summary.at("error_bound").get<double>());
   }

@@ -189,7 +189,10 @@ Result<RunChain> open_run_chain(const RemoteRun& run, const ChainOptions& chain_
   const int max_solver_count =
       steps.step_index ? 1 : std::max(1, kMaxSolverCount / static_cast<int>(results->size()));
   for (SavedResult& result : *results) {
-    if (steps.is_default()) break;
+    const bool ends_with_released_slice =
+        &result == &results->back() && !result.get_slices().empty() &&
+        !result.has_output(static_cast<int>(result.get_slices().size()) - 1);
+    if (steps.is_default() && !ends_with_released_slice) continue;
     RETURN_IF_ERROR(result.start_solvers(
         std::min(max_solver_count, result.get_thread_count(/*is_solving=*/true))));
   }

@@ -10,6 +10,7 @@
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
 #include "job/slice_selector.h"
+#include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -71,6 +72,28 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   return result;
 }
 
+int SavedResult::get_thinned_slice_count() const {
+  const bool is_thinning_due = !is_partial() && (job_.job.deliver_to().empty() ||
+                                                 status_.at("delivery").at("state") == "delivered");
+  return is_thinning_due || options_.reads_only_kept_states
+             ? job_.get_problem().slice_count()
+             : status_.value("thinned_slice_count", 0);
+}
+
+bool SavedResult::has_output(int slice_index) const {
+  return !is_output_released(job_.job, get_thinned_slice_count(), slice_index);
+}
+
+bool SavedResult::has_start_state(int slice_index) const {
+  return !is_start_state_released(job_.job, get_thinned_slice_count(),
+                                  slices_[slice_index].certificate);
+}
+
+int SavedResult::find_regeneration_start(int slice_index) const {
+  while (!has_start_state(slice_index)) --slice_index;
+  return slice_index;
+}
+
 Result<void> SavedResult::check_inheritable_bounds() const {
   const double own_bound = slices_.empty() ? 0 : slices_.back().certificate.error_bound();
   return check_inheritable_bound(job_.job,
@@ -98,8 +121,8 @@ Result<void> SavedResult::start_solvers(int solver_count) {
   return {};
 }
 
-Result<void> SavedResult::check_solvers(int slice_index, int64_t step_index,
-                                        std::vector<double> state) const {
+Result<void> SavedResult::regenerate_output(int slice_index, int64_t step_index,
+                                            std::vector<double>& state) const {
   const int64_t end_step_index = get_end_step_index(job_.get_problem(), slice_index);
   RETURN_IF_ERROR(solvers_->advance_fine(state, step_index, end_step_index - step_index));
   if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};

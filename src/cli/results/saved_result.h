@@ -18,7 +18,8 @@ struct ReadOptions {
   std::string problem_sha256;  // From the submission, if this client made it.
   // See job/slice_selector.h. The result ends with this slice, and its run need not be complete.
   std::optional<int> slice_selector{};
-  bool allows_unverified = false;  // See has_unverifiable_model.
+  bool allows_unverified = false;       // See has_unverifiable_model.
+  bool reads_only_kept_states = false;  // Those that keep_every_slices never releases.
 
   // Adds --partial, --parallel and --model.
   void add_options(Command& command);
@@ -39,8 +40,10 @@ class SavedResult {
   Result<void> download_all_inputs();
   // Creates the pool of get_solvers.
   Result<void> start_solvers(int solver_count);
-  // Fails unless the solvers advance `state` from `step_index` to the slice's output. Thread-safe.
-  Result<void> check_solvers(int slice_index, int64_t step_index, std::vector<double> state) const;
+  // Advances `state` from `step_index` to the slice's end, and fails unless that gives its output.
+  // Thread-safe.
+  Result<void> regenerate_output(int slice_index, int64_t step_index,
+                                 std::vector<double>& state) const;
   void stop_solvers() { solvers_.reset(); }
   // Runs no code of a plug-in if the run has stored its description.
   Result<ModelDescription> load_model_description();
@@ -52,6 +55,11 @@ class SavedResult {
   const LoadedJob& get_job() const { return job_; }
   const std::vector<SavedSlice>& get_slices() const { return slices_; }
   bool is_partial() const { return status_.at("state") != "complete"; }
+  // False for a state that the cluster has released, or will without waiting for anything else.
+  bool has_output(int slice_index) const;
+  bool has_start_state(int slice_index) const;
+  // The last slice up to `slice_index` that has its start state.
+  int find_regeneration_start(int slice_index) const;
   // How many slices to process at once: states of any size then fit in a bounded memory.
   int get_thread_count(bool is_solving) const;
 
@@ -70,6 +78,7 @@ class SavedResult {
   SavedResult(RemoteRun run, ReadOptions options)
       : run_(std::move(run)), options_(std::move(options)) {}
 
+  int get_thinned_slice_count() const;
   Result<void> download_inputs();
 
   RemoteRun run_;

@@ -25,8 +25,8 @@ Result<void> StepSelection::validate(const pb::Problem& problem) const {
 std::vector<int64_t> StepSelection::list_steps(const pb::Problem& problem, int slice_index) const {
   const int64_t first = get_step_range(problem, slice_index).first_step_index;
   const int64_t end = get_end_step_index(problem, slice_index);
-  if (is_default()) return {end};
   std::vector<int64_t> steps;
+  if (is_default()) return released_steps.contains(end) ? steps : std::vector{end};
   if (step_index) {
     const bool is_initial_state = slice_index == 0 && *step_index == first;
     if (is_initial_state || (first < *step_index && *step_index <= end)) {

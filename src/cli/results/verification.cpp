@@ -3,6 +3,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
+#include "scheme/certificate/certificate.h"
 #include "scheme/certificate/certificate_chain.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/model/state_description.h"
@@ -19,46 +20,75 @@ namespace {
 
 struct SliceStates {
   const pb::Certificate* certificate;
-  std::vector<double> start_state;
-  std::vector<double> output;
+  // Each is absent if it is released.
+  std::optional<std::vector<double>> start_state;
+  std::optional<std::vector<double>> output;
   std::vector<double> diagnostics;
 };
 
 using Pipeline = OrderedPipeline<SliceStates>;
 
-bool are_certified_diagnostics(const SliceStates& slice, std::span<const double> diagnostics) {
-  return diagnostics.empty() ||
-         compute_digest(diagnostics) == slice.certificate->diagnostics().digest();
+bool are_certified_diagnostics(const pb::Certificate& certificate,
+                               std::span<const double> diagnostics) {
+  return diagnostics.empty() || compute_digest(diagnostics) == certificate.diagnostics().digest();
 }
 
-Result<void> recompute_output(const SavedResult& result, const SliceStates& slice) {
-  const int slice_index = slice.certificate->slice_index();
-  std::vector<double> state = slice.start_state;
+// Advances `state` from the slice's start state to its output.
+Result<void> recompute_output(const SavedResult& result, int slice_index,
+                              std::vector<double>& state) {
+  const pb::Certificate& certificate = result.get_slices()[slice_index].certificate;
   const Result<std::vector<double>> diagnostics =
       advance_and_sample(result.get_job().get_problem(), slice_index, state,
                          std::bind_front(&SolverPool::advance_fine, &result.get_solvers()));
   RETURN_IF_ERROR(diagnostics);
-  if (compute_digest(state) != slice.certificate->output().digest()) {
+  if (compute_digest(state) != certificate.output().digest()) {
     return make_error(ErrorCode::kDataLoss,
                       "slice_index={}: the output is not the fine solve of the start state",
                       slice_index);
   }
-  if (are_certified_diagnostics(slice, *diagnostics)) return {};
+  if (are_certified_diagnostics(certificate, *diagnostics)) return {};
   return make_error(
       ErrorCode::kDataLoss,
       "slice_index={}: the diagnostics are not those of the fine solve of the start state",
       slice_index);
 }
 
-Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
-  Result<std::vector<double>> start_state = result.download_start_state(slice_index);
+// Recomputes the slice from its start `state`, and the following ones that start from a released
+// output. Also checks the jump after such an output.
+Result<void> recompute_outputs(const SavedResult& result, int slice_index,
+                               std::vector<double> state) {
+  const std::vector<SavedSlice>& slices = result.get_slices();
+  do {
+    RETURN_IF_ERROR(recompute_output(result, slice_index, state));
+    if (++slice_index == std::ssize(slices)) return {};
+  } while (!result.has_start_state(slice_index));
+  if (result.has_output(slice_index - 1)) return {};
+  const Result<std::vector<double>> start_state = result.download_start_state(slice_index);
   RETURN_IF_ERROR(start_state);
-  Result<std::vector<double>> output = result.download_output(slice_index);
-  RETURN_IF_ERROR(output);
+  const double certified_jump = slices[slice_index].certificate.jump();
+  const double jump =
+      compute_jump(compute_weighted_distance(result.get_job().get_problem(), *start_state, state));
+  if (jump == certified_jump) return {};
+  return make_error(ErrorCode::kDataLoss, "slice_index={} has jump={}; its states give {}",
+                    slice_index, certified_jump, jump);
+}
+
+Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
+  SliceStates slice{&result.get_slices()[slice_index].certificate, {}, {}, {}};
+  if (result.has_start_state(slice_index)) {
+    Result<std::vector<double>> start_state = result.download_start_state(slice_index);
+    RETURN_IF_ERROR(start_state);
+    slice.start_state = *std::move(start_state);
+  }
+  if (result.has_output(slice_index)) {
+    Result<std::vector<double>> output = result.download_output(slice_index);
+    RETURN_IF_ERROR(output);
+    slice.output = *std::move(output);
+  }
   Result<std::vector<double>> diagnostics = result.download_diagnostics(slice_index);
   RETURN_IF_ERROR(diagnostics);
-  return SliceStates{&result.get_slices()[slice_index].certificate, *std::move(start_state),
-                     *std::move(output), *std::move(diagnostics)};
+  slice.diagnostics = *std::move(diagnostics);
+  return slice;
 }
 
 // The certificates rest on the run's stored constants, which must cover those of this host's model.
@@ -99,8 +129,8 @@ std::vector<VariableSpan> list_record_variables(const pb::Problem& problem, int6
 }
 
 Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& slice,
-                                 std::span<const double> serial_diagnostics) {
-  if (are_certified_diagnostics(slice, serial_diagnostics)) return {};
+                                 int64_t value_count, std::span<const double> serial_diagnostics) {
+  if (are_certified_diagnostics(*slice.certificate, serial_diagnostics)) return {};
   const pb::Certificate& certificate = *slice.certificate;
   const double magnitude_sum = slice.diagnostics.back() + serial_diagnostics.back();
   int64_t record_index = 0;
@@ -112,7 +142,7 @@ Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& 
     const double bound = certificate.error_bound();
     const double rounding_bound = compute_summation_bound(record.sample_count, magnitude_sum) +
                                   compute_packing_bound(problem, magnitude_sum);
-    for (const VariableSpan& variable : list_record_variables(problem, std::ssize(slice.output))) {
+    for (const VariableSpan& variable : list_record_variables(problem, value_count)) {
       const double error =
           compute_distance(variable.select_values(sums), variable.select_values(serial_sums)) /
           static_cast<double>(record.sample_count);
@@ -128,16 +158,20 @@ Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& 
 }
 
 // Advances `serial_state` over the slice and returns the larger true error of its start and end.
+// A released state's error counts as 0.
 Result<double> compare_with_serial(const SavedResult& result, const SliceStates& slice,
                                    std::vector<double>& serial_state) {
   const pb::Certificate& certificate = *slice.certificate;
   const pb::Problem& problem = result.get_job().get_problem();
-  const double start_error = compute_weighted_distance(problem, slice.start_state, serial_state);
+  const auto measure_error = [&](const std::optional<std::vector<double>>& state) {
+    return state ? compute_weighted_distance(problem, *state, serial_state) : 0;
+  };
+  const double start_error = measure_error(slice.start_state);
   const Result<std::vector<double>> serial_diagnostics =
       advance_and_sample(problem, certificate.slice_index(), serial_state,
                          std::bind_front(&ModelInstance::advance_fine, result.get_model()));
   RETURN_IF_ERROR(serial_diagnostics);
-  const double end_error = compute_weighted_distance(problem, slice.output, serial_state);
+  const double end_error = measure_error(slice.output);
   const double bound = certificate.error_bound();
   if (!(start_error <= bound && end_error <= bound)) {
     return make_error(ErrorCode::kDataLoss,
@@ -150,7 +184,8 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
                       "slice_index={}: error_bound=0, but the bytes differ from the serial solve",
                       certificate.slice_index());
   }
-  RETURN_IF_ERROR(compare_diagnostics(problem, slice, *serial_diagnostics));
+  RETURN_IF_ERROR(
+      compare_diagnostics(problem, slice, std::ssize(serial_state), *serial_diagnostics));
   return std::max(start_error, end_error);
 }
 
@@ -194,13 +229,15 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
   const auto produce = [&](int slice_index, const Pipeline::Sink& emit) -> Result<void> {
     Result<SliceStates> slice = download_slice(result, slice_index);
     RETURN_IF_ERROR(slice);
-    if (options.recomputes_outputs) RETURN_IF_ERROR(recompute_output(result, *slice));
+    if (options.recomputes_outputs && slice->start_state)
+      RETURN_IF_ERROR(recompute_outputs(result, slice_index, *slice->start_state));
     return emit(*std::move(slice));
   };
 
   ProgressBars progress;
   double error_bound = 0;
-  std::vector<double> true_errors;
+  nlohmann::json true_errors;
+  double max_true_error = 0;
   const auto consume = [&](const SliceStates& slice) -> Result<void> {
     RETURN_IF_ERROR(check_interrupt());
     RETURN_IF_ERROR(checker.check_next(*slice.certificate, slice.start_state, slice.output));
@@ -209,8 +246,12 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
     if (options.compares_with_serial) {
       const Result<double> true_error = compare_with_serial(result, slice, serial_state);
       RETURN_IF_ERROR(true_error);
-      true_errors.push_back(*true_error);
+      const bool is_measured =
+          slice.start_state || slice.output || slice.certificate->error_bound() == 0;
+      true_errors.push_back(is_measured ? nlohmann::json(*true_error) : nullptr);
+      max_true_error = std::max(max_true_error, *true_error);
     }
+    if (!slice.output) report["released_slice_count"] = report.value("released_slice_count", 0) + 1;
     progress.update("verified", slice.certificate->slice_index() + 1, slice_count);
     return {};
   };
@@ -225,7 +266,7 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
             .back();
   }
   if (!true_errors.empty()) {
-    report["true_error"] = std::ranges::max(true_errors);
+    report["true_error"] = max_true_error;
     report["slice_true_errors"] = true_errors;
   }
   return report;

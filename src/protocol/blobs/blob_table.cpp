@@ -148,7 +148,7 @@ void BlobTable::set_pin(const std::string& run_id, const Digest& digest, int exp
   unpinned_digests_.erase(digest);
   expiry_saved_counts_.erase({run_id, digest});
   if (expiry_saved_count > 0) expiry_saved_counts_[{run_id, digest}] = expiry_saved_count;
-  if (pin_listener_) pin_listener_(run_id);
+  for (const auto& listener : pin_listeners_) listener(run_id);
   pb::StoredPin pin;
   pin.set_run_id(run_id);
   pin.set_digest(digest);
@@ -230,6 +230,11 @@ bool BlobTable::release_unconfirmed_pin(const std::string& run_id, const Digest&
   if (!is_pinned(run_id, digest) || !is_unconfirmed(run_id, digest)) return false;
   unpin(run_id, digest);
   return true;
+}
+
+void BlobTable::release_thinned_pin(const std::string& run_id, const Digest& digest) {
+  const auto pins = pins_by_run_id_.find(run_id);
+  if (pins != pins_by_run_id_.end() && pins->second.contains(digest)) unpin(run_id, digest);
 }
 
 void BlobTable::erase_unconfirmed_pin(const std::string& run_id, const Digest& digest) {

@@ -75,8 +75,8 @@ class BlobTable {
   // Includes the unreadable blobs.
   std::set<Digest> list_pinned_digests(const std::string& run_id) const;
   // `listener` is called after each new pin.
-  void set_pin_listener(std::function<void(const std::string& run_id)> listener) {
-    pin_listener_ = std::move(listener);
+  void add_pin_listener(std::function<void(const std::string& run_id)> listener) {
+    pin_listeners_.push_back(std::move(listener));
   }
   // Returns whether the blob has any pin and this node is not fenced. Call it in the event that
   // reports the copy to another node.
@@ -85,6 +85,8 @@ class BlobTable {
   void revoke_confirmations();
   // Returns false, and does nothing, unless the blob is pinned and the pin is unconfirmed.
   bool release_unconfirmed_pin(const std::string& run_id, const Digest& digest);
+  // The run's record has released the blob. Does nothing without a pin.
+  void release_thinned_pin(const std::string& run_id, const Digest& digest);
 
   // Calls `call` once, after the blob is next added, synced or lost, or `notify` is called for it.
   void watch(const Digest& digest, DeferredCall& call);
@@ -154,7 +156,7 @@ class BlobTable {
   // The name and mode version of each drain that has been seen.
   std::set<std::pair<std::string, uint64_t>> drains_;
   Instant drain_seen_at_ = kDistantPast;
-  std::function<void(const std::string& run_id)> pin_listener_;
+  std::vector<std::function<void(const std::string& run_id)>> pin_listeners_;
   uint64_t last_sync_id_ = 0;
   bool has_lost_pin_ = false;
 };

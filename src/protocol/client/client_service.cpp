@@ -17,6 +17,7 @@
 #include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/slices/slice_replicator.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -28,7 +29,10 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
   for (const BlobRole role : {BlobRole::kOutput, BlobRole::kStartState, BlobRole::kDiagnostics}) {
     for (const pb::SavedSlice& slice : run.slices()) {
       if (digest.empty() || get_blob(slice.certificate(), role).digest() != digest) continue;
-      return make_copy_request(slice, role);
+      if (is_released(slice, role)) continue;
+      if (run.thinned_slice_count() == 0) return make_copy_request(slice, role);
+      return make_copy_request(std::vector(run.slices().begin(), run.slices().end()),
+                               slice.certificate().slice_index(), role);
     }
   }
   for (const JobBlob& input : list_job_blobs(run.job())) {
@@ -40,6 +44,15 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
     return request;
   }
   return std::nullopt;
+}
+
+Error describe_absent_blob(const pb::RunStatus& run, const Digest& digest) {
+  for (const pb::SavedSlice& slice : run.slices()) {
+    if (slice.is_output_released() && slice.certificate().output().digest() == digest)
+      return make_released_state_error(run, slice.certificate().slice_index());
+  }
+  return make_error(ErrorCode::kNotFound, "run_id={} has no blob sha256={}", run.run_id(),
+                    format_hex(digest));
 }
 
 // A draining node still votes on new runs, and an operator may stop all of them together.
@@ -308,11 +321,7 @@ void ClientService::fetch_blob(const pb::ClientRequest::FetchBlob& request,
 void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
                               const ResponseHandler& handler) {
   const std::optional<pb::CopyRequest> request = find_copy_request(run, digest);
-  if (!request) {
-    handler(make_error_response(make_error(ErrorCode::kNotFound, "run_id={} has no blob sha256={}",
-                                           run.run_id(), format_hex(digest))));
-    return;
-  }
+  if (!request) return handler(make_error_response(describe_absent_blob(run, digest)));
   const auto answer = [pending_handler = std::make_shared<ResponseHandler>(handler),
                        digest](std::string_view description) {
     if (!*pending_handler) return;

@@ -88,7 +88,7 @@ DepartureService::DepartureService(NodeContext& context, BlobTable& blobs,
     for (const auto& [departure, session] : sessions_)
       session.check->invalidate_run(summary.run_id());
   });
-  blobs.set_pin_listener([this](const std::string& run_id) {
+  blobs.add_pin_listener([this](const std::string& run_id) {
     for (const auto& [departure, session] : sessions_) {
       if (!departure.are_silent) session.check->invalidate_run(run_id);
     }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/record/record_state.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -37,7 +38,10 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
     if (count >= get_quorum_size(context_, summary_) &&
         !is_newer_summary(summary_, value_.summary())) {
       RecordSnapshot snapshot{std::move(value_), {}};
-      for (auto& [index, slice] : slices_by_index_) snapshot.slices.push_back(std::move(slice));
+      for (auto& [index, slice] : slices_by_index_) {
+        mark_released_states(snapshot.value, slice);
+        snapshot.slices.push_back(std::move(slice));
+      }
       std::exchange(handler_, nullptr)(std::move(snapshot));
     } else if (lacking_count_ == count_surviving_holders(context_.membership, summary_) &&
                context_.settled_roster.covers_all_retirements()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/client/thinned_pin_releaser.h"
 #include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
@@ -93,6 +94,7 @@ void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs, bool is_importi
     blob.description = "the blob sha256=" + format_hex(digest);
     blob.is_part = is_importing;
     blob.request.set_digest(digest);
+    blob.request.set_slice_index(ThinnedPinReleaser::kUnknownSliceIndex);
     blob.request.set_expiry_saved_count(blobs_.get_expiry_saved_count(run_id_, digest));
   }
   // The queue is taken from its end.

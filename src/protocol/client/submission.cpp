@@ -113,7 +113,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   summary.set_version(1);
   summary.set_awaits_delivery(!job.deliver_to().empty());
   summary.set_store_name(get_store_name(job));
-  summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
+  summary.set_storage_bytes(estimate_storage_bytes(job));
   // The job's blobs are stored before the run exists, so the free space then reflects them.
   const int64_t blob_bytes = get_quorum_size(context, summary) *
                              (count_bundle_bytes(job.problem()) + count_new_part_bytes(blobs, job));

@@ -61,6 +61,11 @@ bool Catalog::has_released_checkpoints(const std::string& run_id) const {
          (!summary || summary->is_deleted() || summary->state() == pb::RUN_STATE_COMPLETE);
 }
 
+int Catalog::get_thinned_slice_count(const std::string& run_id) const {
+  const pb::RunSummary* summary = find(run_id);
+  return summary && !summary->is_deleted() ? summary->thinned_slice_count() : 0;
+}
+
 void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   if (!is_valid_run_id(summary.run_id()) || summary.version() == 0) return;
   const pb::RunSummary* known = find(summary.run_id());

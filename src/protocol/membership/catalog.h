@@ -36,6 +36,8 @@ class Catalog {
   bool is_held(const std::string& run_id) const;
   // Whether the run is complete or deleted. A failed or cancelled one keeps them for its retry.
   bool has_released_checkpoints(const std::string& run_id) const;
+  // 0 for an unknown or deleted run.
+  int get_thinned_slice_count(const std::string& run_id) const;
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 

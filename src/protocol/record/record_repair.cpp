@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/slices/thinning.h"
+
 namespace parareal {
 namespace {
 
@@ -53,13 +55,15 @@ bool RecordRepair::has_active_copies() const {
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   const auto [slice_index, role] = key;
   const pb::SavedSlice& stored_slice = state_.get_slices()[slice_index];
-  // The blob's checkpoint may have expired.
+  // The blob's checkpoint may have expired, or its run may have been thinned.
   if (std::ranges::count(list_blob_roles(stored_slice), role) == 0) return true;
   // Another holder's change restarts the repair.
   if (!are_equal_copies(get_copies(stored_slice, role), repair.initial_copies)) return true;
   SliceReplicator& replicator = *repair.replicator;
   const bool is_copy = repair.kind == RepairKind::kCopy;
   if (is_solve_output(role)) replicator.set_start_state_copies(stored_slice.start_state_copies());
+  replicator.set_regeneration_fields(
+      make_regeneration_fields(state_.get_slices(), slice_index, role));
   const bool is_complete = replicator.advance_repair(role);
   const bool has_ended = is_complete || classify_repair(context_.membership, replicator.get_slice(),
                                                         role) != repair.kind;
@@ -104,6 +108,8 @@ void RecordRepair::check_slices() {
   const std::vector<pb::SavedSlice>& slices = state_.get_slices();
   const uint64_t view_version = context_.membership.get_view_version();
   if (std::exchange(checked_view_version_, view_version) != view_version) checks_.clear();
+  const int thinned_count = state_.get_summary().thinned_slice_count();
+  if (std::exchange(checked_thinned_count_, thinned_count) != thinned_count) checks_.clear();
   checks_.resize(slices.size());
   for (size_t index = 0; index < slices.size(); ++index) {
     const pb::SavedSlice& slice = slices[index];

@@ -58,6 +58,7 @@ class RecordRepair {
   std::vector<SliceCheck> checks_;
   uint64_t checked_view_version_ = 0;
   uint64_t definition_hash_ = 0;
+  int checked_thinned_count_ = 0;  // At the last check.
   bool may_recompute_ = false;
   bool has_deferred_recomputations_ = false;
 };

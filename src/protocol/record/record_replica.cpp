@@ -10,6 +10,8 @@
 #include "protocol/record/proposal.h"
 #include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
+#include "protocol/record/thinning_decision.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -21,6 +23,8 @@ constexpr Intervals kPredecessorPollPeriod{30};
 constexpr Intervals kBatchPeriod{0.5};
 // After a partition or a start, nodes with the run's version seem dead until gossip has caught up.
 constexpr int kMinVersionFailureCount = static_cast<int>(kRepairDelay.count / kPromptPeriod.count);
+// The shortest time between two thinnings of a running run. Each is a version of its register.
+constexpr Intervals kThinningPeriod{5};
 constexpr double kMillisecondsPerDay = 86'400'000;
 
 // In a minority, the nodes that seem dead may be computing the run.
@@ -199,6 +203,8 @@ void RecordReplica::advance() {
   const bool may_maintain = !context_.catalog.has_ended(state_.get_run_id()) ||
                             maintenance_.is_admitted(state_.get_run_id());
   const pb::RunSummary& summary = state_.get_summary();
+  if (std::exchange(thinned_count_, summary.thinned_slice_count()) != summary.thinned_slice_count())
+    thinned_at_ = context_.runtime.get_time();
   const bool exists = is_created(summary) && context_.is_ready;
   const bool is_acting = exists && is_acting_holder();
   // No holder of this register is left to publish it, so that clients learn that the run is lost.
@@ -286,7 +292,7 @@ bool RecordReplica::is_maintained(bool is_acting) const {
   const pb::RunSummary& published = *context_.catalog.find(summary.run_id());
   return !is_newer_summary(summary, published) && !is_newer_summary(published, summary) &&
          !has_expired() && sync_.is_idle() && !inputs_.needs_inputs() && !is_repairing(is_acting) &&
-         (!is_acting || !repair_.has_deferred_recomputations()) &&
+         (!is_acting || !(repair_.has_deferred_recomputations() || find_due_thinned_count())) &&
          context_.runtime.has_elapsed(failed_decision_time_, kRetryPeriod);
 }
 
@@ -316,8 +322,8 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (!is_acting) return false;
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
-  if (is_expiry_due()) return true;
   if (!find_due_cpu_class(context_.membership, state_.get_register()).empty()) return true;
+  if (is_expiry_due() || find_due_thinned_count()) return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
   const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
@@ -426,7 +432,25 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (period_ms && sync_.has_majority_age(*period_ms)) return set_deleted(value, wall_time_ms);
+  if (const std::optional<int> count = find_due_thinned_count()) {
+    value.mutable_summary()->set_thinned_slice_count(*count);
+    return true;
+  }
   return is_acting_holder() && change_holders(value);
+}
+
+std::optional<int> RecordReplica::find_due_thinned_count() const {
+  if (!requests_thinning(state_.get_job())) return std::nullopt;
+  const bool is_running = state_.get_summary().state() == pb::RUN_STATE_RUNNING;
+  if (is_running && !context_.runtime.has_elapsed(thinned_at_, kThinningPeriod))
+    return std::nullopt;
+  // A majority had all slices of a complete run when it decided that outcome.
+  const int saved_count = state_.get_summary().state() == pb::RUN_STATE_COMPLETE
+                              ? state_.get_saved_count()
+                              : std::min(state_.get_saved_count(), sync_.get_confirmed_count());
+  return choose_thinned_slice_count(context_.membership, state_.get_register(),
+                                    std::span(state_.get_slices()).first(saved_count),
+                                    delivery_report_.slice_count());
 }
 
 bool RecordReplica::change_holders(pb::Register& value) const {

@@ -81,6 +81,7 @@ class RecordReplica {
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
+  std::optional<int> find_due_thinned_count() const;
   bool change_holders(pb::Register& value) const;
   // Whether `next` omits a live holder before a majority of `next` has the whole record. That
   // holder would erase its replica, and the loss of one more disk could then lose certificates.
@@ -138,6 +139,8 @@ class RecordReplica {
   Instant predecessor_polled_at_ = kDistantPast;
   Instant prompted_at_ = kDistantPast;
   Instant maintained_at_ = kDistantPast;
+  int thinned_count_ = 0;
+  Instant thinned_at_ = kDistantPast;
   uint64_t view_version_ = 0;
   CallbackGuard guard_;
 };

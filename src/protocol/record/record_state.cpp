@@ -5,6 +5,7 @@
 
 #include "protocol/runs/run_directory.h"
 #include "protocol/slices/checkpoint.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 
@@ -77,6 +78,9 @@ void RecordState::adopt_register(const pb::Register& decided) {
   stored_.clear_acceptor();
   update_definition();
   release_expired_checkpoints();
+  for (pb::SavedSlice& slice : slices_) {
+    if (mark_released_states(get_register(), slice)) store_slice(slice);
+  }
   store(kRecordKeyPrefix + get_run_id(), stored_);
 }
 
@@ -96,6 +100,7 @@ void RecordState::merge_slice(const pb::SavedSlice& slice) {
   if (!set_slice(slice)) return;
   pb::SavedSlice& merged = slices_[slice.certificate().slice_index()];
   if (has_expired(merged.checkpoint())) release_checkpoint(get_job().problem(), merged);
+  mark_released_states(get_register(), merged);
   store_slice(merged);
   if (saved_count_ != old_saved_count) release_expired_checkpoints();
 }

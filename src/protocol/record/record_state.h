@@ -36,7 +36,7 @@ bool may_have_lost_outcome(const Membership& membership, const pb::RunSummary& s
 int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary);
 
 // Every change is written to the metadata. All changes are monotonic merges. Each holder
-// releases expired checkpoints by itself, which changes no revision.
+// releases expired checkpoints and thinned states by itself, which changes no revision.
 class RecordState {
  public:
   // Starts an empty replica.

@@ -38,14 +38,6 @@ void order_copies(const Membership& membership, Copies& copies) {
   }
 }
 
-bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
-  const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
-  return std::ranges::any_of(list_blob_roles(slice), [&](BlobRole role) {
-    return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
-                         kRequiredCopyCount);
-  });
-}
-
 // Empty if the run is not stalled.
 std::string find_stall_cause(const Membership& membership, const RecordState& state,
                              int saved_count) {
@@ -113,6 +105,8 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_step_count(job.problem().step_count());
   status.set_tolerance(job.problem().tolerance());
   status.set_problem_digest(compute_problem_digest(job.problem()));
+  status.set_keep_every_slices(job.keep_every_slices());
+  status.set_thinned_slice_count(value.summary().thinned_slice_count());
   status.set_cpu_class(job.problem().cpu_class());
   if (job.problem().model().has_bundle()) {
     *status.mutable_model_bundle() = job.problem().model().bundle();

@@ -1,13 +1,16 @@
 #include "protocol/recovery/run_merge.h"
 
 #include <algorithm>
+#include <climits>
 #include <map>
 #include <tuple>
 
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
+#include "protocol/record/thinning_decision.h"
 #include "protocol/runs/run_directory.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -93,9 +96,7 @@ void merge_slices(const RunEvidence& evidence, RecoveredRun& run) {
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
 }
 
-}  // namespace
-
-RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
+RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
   const auto [published_generation, published] = find_latest_summary(evidence);
   const std::vector<Candidate> candidates =
       list_candidates(evidence, published_generation, published);
@@ -115,6 +116,11 @@ RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
   if (summary.is_deleted()) {
     run.value.clear_definition();
     return run;
+  }
+  // Nodes release states once the catalog shows the thinning.
+  if (published_generation >= latest->generation) {
+    summary.set_thinned_slice_count(
+        std::max(summary.thinned_slice_count(), published.thinned_slice_count()));
   }
   merge_slices(evidence, run);
   const bool has_all_slices =
@@ -140,6 +146,21 @@ RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
   } else {
     run.is_reopened = had_ended;
   }
+  return run;
+}
+
+}  // namespace
+
+RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
+  RecoveredRun run = merge_replicas(evidence, wall_time_ms);
+  pb::RunSummary& summary = *run.value.mutable_summary();
+  // A reopened run, or a repeated delivery, needs states again, which the repair then recomputes.
+  int saved_count = 0;
+  for (const pb::SavedSlice& slice : run.slices)
+    saved_count += slice.certificate().slice_index() == saved_count;
+  summary.set_thinned_slice_count(std::min(
+      summary.thinned_slice_count(), get_max_thinned_slice_count(run.value, saved_count, INT_MAX)));
+  for (pb::SavedSlice& slice : run.slices) mark_released_states(run.value, slice);
   return run;
 }
 

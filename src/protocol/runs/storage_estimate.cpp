@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scheme/problem/segments.h"
+#include "scheme/selection/method.h"
 
 namespace parareal {
 namespace {
@@ -14,6 +15,11 @@ constexpr int64_t kSavedStateCountPerSlice = 4;
 constexpr int64_t kLatencyCheckpointStateCount = 64;
 constexpr int64_t kIteratedCheckpointStateCount = 8;
 constexpr int64_t kDiagnosticsCopyCount = 2;
+constexpr int64_t kKeptCopyCount = 2;
+// What a run that is thinned early has not released yet: its latest slices, and what short slices
+// save in the 15 s that a release takes.
+constexpr int64_t kUnthinnedSliceCount = 4;
+constexpr int64_t kUnthinnedSizeBytes = int64_t{8} << 30;
 // Both ends of a link inside a segment keep two iterates: a fine output, its diagnostics and a
 // coarse output each. The last fine output is the saved one.
 constexpr int64_t kIteratedSegmentStateCountPerSlice = 6;
@@ -42,6 +48,31 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
   }
   return state_count * problem.state_size_bytes() +
          diagnostics_count * problem.output_plan().size_bytes();
+}
+
+int64_t estimate_storage_bytes(const pb::Job& job) {
+  const pb::Problem& problem = job.problem();
+  const int64_t size_bytes = estimate_storage_bytes(problem);
+  // An outage of the store suspends the thinning, and must not stop the run.
+  if (job.keep_every_slices() <= 1 || !job.deliver_to().empty() ||
+      get_method(problem) != Method::kSequential) {
+    return size_bytes;
+  }
+  const int64_t slice_count =
+      problem.slice_count() / job.keep_every_slices() + kUnthinnedSliceCount;
+  return std::min(size_bytes, kSavedStateCountPerSlice * slice_count * problem.state_size_bytes() +
+                                  kDiagnosticsCopyCount * problem.output_plan().size_bytes() +
+                                  kUnthinnedSizeBytes);
+}
+
+int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {
+  const int interval = std::max(keep_every_slices, 1);
+  const int64_t output_count = (problem.slice_count() + interval - 1) / interval;
+  // The initial state, and the start state of each later segment that may have a jump.
+  const int64_t start_state_count =
+      std::min<int64_t>(get_segment_count(problem), 1 + count_iterated_slices(problem));
+  return kKeptCopyCount * ((output_count + start_state_count) * problem.state_size_bytes() +
+                           problem.output_plan().size_bytes());
 }
 
 int64_t count_bundle_bytes(const pb::Problem& problem) {

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "scheme/scheme.pb.h"
+#include "protocol/job.pb.h"
 
 namespace parareal {
 
@@ -12,6 +12,12 @@ int64_t count_iterated_slices(const pb::Problem& problem);
 
 // The peak total of all nodes: the saved copies, and the checkpoints of a typical number of sweeps.
 int64_t estimate_storage_bytes(const pb::Problem& problem);
+
+// The same, for a job whose run may release states while it is running.
+int64_t estimate_storage_bytes(const pb::Job& job);
+
+// The total of all nodes once the run is complete and, if keep_every_slices > 1, thinned.
+int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices);
 
 // The size of one copy of the problem's bundle.
 int64_t count_bundle_bytes(const pb::Problem& problem);

@@ -71,6 +71,16 @@ class BlobRestorer::Attempt {
       return runtime_.has_elapsed(waiter.requested_at, kRequestLifetime);
     });
     if (runtime_.get_time() >= recomputation_deadline_) recomputation_.reset();
+    // The blob may have been released. The requests for any other are repeated.
+    const int thinned_count = maker_.context_.catalog.get_thinned_slice_count(run_id_);
+    const int old_count = std::exchange(thinned_count_, thinned_count);
+    if (old_count != thinned_count && old_count <= request_.slice_index() &&
+        request_.slice_index() <= thinned_count) {
+      std::erase_if(waiters_,
+                    [](const Waiter& waiter) { return waiter.may_recompute || waiter.must_solve; });
+      maker_.scheduler_.cancel(task_id_);
+      recomputation_.reset();
+    }
     if (has_ended()) return;
     if (maker_.context_.catalog.is_deleted(run_id_)) return end(false);
     const FetchState state = fetch_requested_blob();
@@ -187,20 +197,29 @@ class BlobRestorer::Attempt {
     if (!run_) run_ = maker_.runs_.get_run(run_id_);
     if (!run_->fetch_job({}, advance_call_)) return;
     const int slice_index = request_.slice_index();
+    const int preceding_count = request_.preceding_solve_count();
     const FetchState start_state =
-        slice_index >= 0 && slice_index < run_->get_problem().slice_count()
+        preceding_count >= 0 && preceding_count <= slice_index &&
+                slice_index < run_->get_problem().slice_count()
             ? fetch(request_.start_state().digest(), request_.start_state_source_names())
             : FetchState::kExhausted;
     if (start_state == FetchState::kExhausted) answer_waiters(false, &Waiter::must_solve);
-    if (start_state != FetchState::kPresent) return;
+    if (start_state == FetchState::kPresent)
+      submit_solve(slice_index - preceding_count, request_.start_state(), slice_index);
+  }
+
+  void submit_solve(int slice_index, const pb::Blob& start_state, int last_slice_index) {
     ScheduledTask task;
     task.run = run_;
-    task.task = make_fine_task(slice_index, request_.start_state());
+    task.task = make_fine_task(slice_index, start_state);
     task.is_stealable = false;
     task.is_repair = is_repair();
-    task.handler = [this](const TaskOutcome&) {
+    task.handler = [this, slice_index, last_slice_index](const TaskOutcome& outcome) {
       has_solved_ = maker_.blobs_.contains(request_.digest());
-      if (!has_solved_) answer_waiters(false, &Waiter::must_solve);
+      if (has_solved_) return;
+      if (slice_index == last_slice_index || !outcome.result || outcome.result->outputs().empty())
+        return answer_waiters(false, &Waiter::must_solve);
+      submit_solve(slice_index + 1, outcome.result->outputs(0), last_slice_index);
     };
     task_id_ = maker_.scheduler_.submit(std::move(task));
   }
@@ -240,6 +259,7 @@ class BlobRestorer::Attempt {
   TaskId task_id_ = 0;
   // The output of this node's solve is pinned even without a waiter, for a later search to find.
   bool has_solved_ = false;
+  int thinned_count_ = maker_.context_.catalog.get_thinned_slice_count(run_id_);
   DeferredCall advance_call_;
   std::optional<BlobRecomputation> recomputation_;
 };
@@ -302,6 +322,7 @@ bool BlobRestorer::lacks_space(const std::string& run_id, const pb::CopyRequest&
 
 void BlobRestorer::make_copy(const std::string& run_id, const pb::CopyRequest& request,
                              bool must_persist, Handler handler) {
+  if (must_persist && request_listener_) request_listener_(run_id, request);
   std::unique_ptr<Attempt>& attempt = attempts_[{run_id, request.digest()}];
   if (!attempt) attempt = std::make_unique<Attempt>(*this, run_id);
   attempt->add_request(request, must_persist, std::move(handler));

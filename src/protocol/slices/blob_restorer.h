@@ -16,6 +16,7 @@ namespace parareal {
 class BlobRestorer {
  public:
   using Handler = std::function<void(bool is_present)>;
+  using RequestListener = std::function<void(const std::string& run_id, const pb::CopyRequest&)>;
 
   BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange& exchange, RunDirectory& runs,
                Scheduler& scheduler);
@@ -26,6 +27,8 @@ class BlobRestorer {
   // `handler` is dropped if there is no outcome within kRequestLifetime, so repeat the request.
   void make_copy(const std::string& run_id, const pb::CopyRequest& request, bool must_persist,
                  Handler handler);
+  // `listener` is called with each request that may pin a blob or confirm its pin.
+  void set_request_listener(RequestListener listener) { request_listener_ = std::move(listener); }
   void handle_tick();
 
  private:
@@ -40,6 +43,7 @@ class BlobRestorer {
   BlobExchange& exchange_;
   RunDirectory& runs_;
   Scheduler& scheduler_;
+  RequestListener request_listener_;
   CopyQueue queue_{context_, blobs_, std::bind_front(&BlobRestorer::handle_copy_request, this)};
   std::map<std::pair<std::string, Digest>, std::unique_ptr<Attempt>> attempts_;
   std::map<std::pair<std::string, uint64_t>, Instant> abort_times_;  // By run and submission ID.

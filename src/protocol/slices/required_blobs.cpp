@@ -25,10 +25,13 @@ std::vector<RequiredBlob> list_required_blobs(const pb::Register& value,
     part.request.set_size_bytes(blob.size_bytes());
     part.is_part = true;
   }
-  for (const pb::SavedSlice& slice : slices) {
+  for (int index = 0; index < std::ssize(slices); ++index) {
+    const pb::SavedSlice& slice = slices[index];
     if (slice.revision() == 0) continue;
     for (const BlobRole role : list_blob_roles(slice)) {
-      pb::CopyRequest request = make_copy_request(slice, role);
+      pb::CopyRequest request = index == slice.certificate().slice_index()
+                                    ? make_copy_request(slices, index, role)
+                                    : make_copy_request(slice, role);
       blobs.push_back({fmt::format("an array of slice {}", slice.certificate().slice_index()),
                        std::move(request), /*has_listed_copies=*/true});
     }

@@ -24,9 +24,15 @@ std::span<const BlobRole> list_blob_roles(const pb::Certificate& certificate) {
   return std::span(kRoles).first(certificate.has_diagnostics() ? 3 : 2);
 }
 
+bool is_released(const pb::SavedSlice& slice, BlobRole role) {
+  return (role == BlobRole::kOutput && slice.is_output_released()) ||
+         (role == BlobRole::kStartState && slice.is_start_state_released());
+}
+
 std::vector<BlobRole> list_blob_roles(const pb::SavedSlice& slice) {
   const std::span<const BlobRole> certificate_roles = list_blob_roles(slice.certificate());
   std::vector<BlobRole> roles(certificate_roles.begin(), certificate_roles.end());
+  std::erase_if(roles, [&](BlobRole role) { return is_released(slice, role); });
   for (int index = 0; index < slice.checkpoint().blobs_size(); ++index) {
     roles.push_back(BlobRole{kFirstCheckpointRole + index});
   }

@@ -21,9 +21,13 @@ inline bool is_solve_output(BlobRole role) {
   return role == BlobRole::kOutput || role == BlobRole::kDiagnostics;
 }
 
-// The blobs that are kept until the run is deleted.
+// Whether thinning has released the blob.
+bool is_released(const pb::SavedSlice& slice, BlobRole role);
+
+// The blobs that are kept until the run is thinned or deleted.
 std::span<const BlobRole> list_blob_roles(const pb::Certificate& certificate);
-// Those, and the checkpoint's. The latter disappear when it expires, without a new revision.
+// Those, and the checkpoint's. A blob disappears without a new revision when it is released or its
+// checkpoint expires.
 std::vector<BlobRole> list_blob_roles(const pb::SavedSlice& slice);
 
 // Each `role` is among the list_blob_roles of the first argument.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "protocol/placement/placement.h"
+#include "protocol/slices/thinning.h"
 
 namespace parareal {
 namespace {
@@ -90,6 +91,14 @@ std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole ro
   return fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState);
 }
 
+bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
+  const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
+  return std::ranges::any_of(list_blob_roles(slice), [&](BlobRole role) {
+    return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
+                         kRequiredCopyCount);
+  });
+}
+
 std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
                                          int slice_index, BlobRole role) {
   return rank_storage_nodes(membership, get_copy_key(run_id, slice_index, role), {});
@@ -134,6 +143,13 @@ pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
       request.add_start_state_source_names(copy.name());
     }
   }
+  return request;
+}
+
+pb::CopyRequest make_copy_request(std::span<const pb::SavedSlice> slices, int slice_index,
+                                  BlobRole role) {
+  pb::CopyRequest request = make_copy_request(slices[slice_index], role);
+  apply_regeneration_fields(make_regeneration_fields(slices, slice_index, role), request);
   return request;
 }
 
@@ -194,6 +210,7 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
     return false;
   }
   pb::CopyRequest request = make_copy_request(slice_, role);
+  apply_regeneration_fields(regeneration_fields_, request);
   if (is_first_save) {
     // The slice itself regenerates what it has lost.
     request.clear_start_state();

@@ -23,6 +23,8 @@ RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& s
                            BlobRole role);
 // Whether the copy's node is alive, and has verified it since its last restart or loss of a blob.
 bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& copy);
+// Whether a blob of the slice has fewer than two such copies.
+bool is_degraded(const Membership& membership, const pb::SavedSlice& slice);
 // The key by which the nodes are ranked for a blob.
 std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole role);
 // The eligible storage nodes, in the order in which they are asked for a new copy.
@@ -37,6 +39,9 @@ std::vector<std::string> list_link_copy_nodes(const Membership& membership, Run&
 
 // The request that brings one of the slice's blobs from its listed copies.
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role);
+// The same, for a run that may be thinned. `slices` begins with slice 0.
+pb::CopyRequest make_copy_request(std::span<const pb::SavedSlice> slices, int slice_index,
+                                  BlobRole role);
 // The request that has a node hash its copy, and neither fetch nor recompute it.
 pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role);
 
@@ -62,6 +67,8 @@ class SliceReplicator {
   void set_start_state_copies(const Copies& copies) {
     *slice_.mutable_start_state_copies() = copies;
   }
+  // From make_regeneration_fields, for the blob of a repair.
+  void set_regeneration_fields(pb::CopyRequest fields) { regeneration_fields_ = std::move(fields); }
   // The number of failed requests, which selects the nodes that are asked next.
   size_t get_failure_count(BlobRole role) { return progress_[role].failure_count; }
   void set_failure_count(BlobRole role, size_t count) { progress_[role].failure_count = count; }
@@ -94,6 +101,7 @@ class SliceReplicator {
   pb::SavedSlice slice_;
   DeferredCall& change_call_;
   std::map<BlobRole, Progress> progress_;
+  pb::CopyRequest regeneration_fields_;
   int saved_count_ = 0;
   CallbackGuard guard_;
 };

@@ -15,24 +15,26 @@ CertificateChainChecker::CertificateChainChecker(const pb::Problem& problem,
       predecessor_digest_(describe_blob(predecessor_output_).digest()) {}
 
 Result<void> CertificateChainChecker::check_next(const pb::Certificate& certificate,
-                                                 std::span<const double> start_state,
-                                                 std::span<const double> output) {
+                                                 OptionalState start_state, OptionalState output) {
   if (certificate.slice_index() != slice_index_ || slice_index_ >= problem_.slice_count()) {
     return make_error(ErrorCode::kDataLoss, "certificate has slice_index={}; expected {} of {}",
                       certificate.slice_index(), slice_index_, problem_.slice_count());
   }
-  RETURN_IF_ERROR(check_state("start_state", certificate.start_state(), start_state));
-  RETURN_IF_ERROR(check_state("output", certificate.output(), output));
+  if (start_state)
+    RETURN_IF_ERROR(check_state("start_state", certificate.start_state(), *start_state));
+  if (output) RETURN_IF_ERROR(check_state("output", certificate.output(), *output));
   if (certificate.predecessor_output_digest() != predecessor_digest_) {
     return make_error(ErrorCode::kDataLoss,
                       "slice_index={} has predecessor_output_digest={}; expected {}", slice_index_,
                       format_hex(certificate.predecessor_output_digest()),
                       format_hex(predecessor_digest_));
   }
-  const double jump =
-      certificate.start_state().digest() == predecessor_digest_
-          ? 0
-          : compute_jump(compute_weighted_distance(problem_, start_state, predecessor_output_));
+  double jump = certificate.jump();
+  if (certificate.start_state().digest() == predecessor_digest_) {
+    jump = 0;
+  } else if (start_state && !predecessor_output_.empty()) {
+    jump = compute_jump(compute_weighted_distance(problem_, *start_state, predecessor_output_));
+  }
   const double error_bound =
       compute_error_bound(get_growth_bound(problem_, slice_index_), predecessor_bound_, jump);
   if (certificate.jump() != jump || certificate.error_bound() != error_bound) {
@@ -45,7 +47,8 @@ Result<void> CertificateChainChecker::check_next(const pb::Certificate& certific
     return make_error(ErrorCode::kDataLoss, "slice_index={} has error_bound={} above tolerance={}",
                       slice_index_, error_bound, problem_.tolerance());
   }
-  predecessor_output_.assign(output.begin(), output.end());
+  predecessor_output_.clear();
+  if (output) predecessor_output_.assign(output->begin(), output->end());
   predecessor_digest_ = certificate.output().digest();
   predecessor_bound_ = error_bound;
   ++slice_index_;
@@ -55,11 +58,11 @@ Result<void> CertificateChainChecker::check_next(const pb::Certificate& certific
 Result<void> CertificateChainChecker::check_state(std::string_view name, const pb::Blob& blob,
                                                   std::span<const double> values) const {
   const Digest digest = compute_digest(values);
-  if (digest == blob.digest() && values.size() == predecessor_output_.size()) return {};
+  if (digest == blob.digest() && values.size() == value_count_) return {};
   return make_error(ErrorCode::kDataLoss,
                     "slice_index={}: {} has {} values and sha256={}; expected {} and {}",
-                    slice_index_, name, values.size(), format_hex(digest),
-                    predecessor_output_.size(), format_hex(blob.digest()));
+                    slice_index_, name, values.size(), format_hex(digest), value_count_,
+                    format_hex(blob.digest()));
 }
 
 }  // namespace parareal

@@ -1,6 +1,7 @@
 // Re-checks a run's certificates from the stored bytes.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,13 +15,16 @@ namespace parareal {
 // can execute make_fine_task. Holds one state.
 class CertificateChainChecker {
  public:
+  using OptionalState = std::optional<std::span<const double>>;
+
   // `problem` is complete and outlives the checker.
   CertificateChainChecker(const pb::Problem& problem, std::vector<double> initial_state);
 
   // Checks the next slice, from 0 on: the digests of both states, the link to the predecessor's
   // output, the jump, the bound and the tolerance. Fails with kDataLoss and names the mismatch.
-  Result<void> check_next(const pb::Certificate& certificate, std::span<const double> start_state,
-                          std::span<const double> output);
+  // A state that is not stored is std::nullopt. A jump that needs it is then taken as certified.
+  Result<void> check_next(const pb::Certificate& certificate, OptionalState start_state,
+                          OptionalState output);
 
  private:
   Result<void> check_state(std::string_view name, const pb::Blob& blob,
@@ -28,7 +32,8 @@ class CertificateChainChecker {
 
   const pb::Problem& problem_;
   int slice_index_ = 0;
-  std::vector<double> predecessor_output_;
+  std::vector<double> predecessor_output_;  // Empty if it is not stored.
+  size_t value_count_ = predecessor_output_.size();
   Digest predecessor_digest_;
   double predecessor_bound_ = 0;
 };

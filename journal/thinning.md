@@ -1,0 +1,25 @@
+# Thinning
+
+**Problem.** A night of 40 runs with 512 slices of 16 MB leaves 655 GB in two copies on the permanent nodes, and the target is 200 GB. A sequential
+run with restart directories of 4 GiB could not be admitted at all. `keep_every_slices` is the only feature that deletes saved results of a run that still exists.
+
+## Design
+
+The register has one number, `thinned_slice_count`. The released states are a function of it, the job and the certificates. A start state with a jump stays,
+so fine solves give every released state again, bit for bit.
+
+| Question | Options | Choice |
+|---|---|---|
+| How a node learns what to unpin | (a) It reads the record from a majority. (b) Each pin carries the count at which it expires, as a checkpoint's does. | (a). With (b), every unlabelled request (a drain's, a replaced copy's verification, a finished solve's) would make the pin permanent, or would need the job. |
+| When a sequential run releases | At its end; or behind its latest two slices | The latter. With only the latest output, the loss of its two copies would cost up to N solves instead of one. |
+| With `deliver_to` | Release each state that the store has reported; or wait for the final confirmation | States wait. A node that takes over reads all records again, and the final check can restart a delivery. Means and snapshots need no state, so those runs release early. |
+| Admission | The whole run; or the kept states, four slices and 8 GiB | The latter only without `deliver_to`, since an outage of the store suspends the thinning. |
+
+## What the review of the first draft (db6ff4eb) found
+
+- **A lost kept state replayed the run from slice 0.** Its start state is released, so the repair fell back to a replay, whose coarse states had expired too. The draft's test
+  had been changed to accept that for two of three methods. A copy request can now name an earlier start state. The test requires each of the slices 4 to 7 to be solved at most once, and nothing else.
+- The draft's other three failures were the test's: a power loss reverts a simulated disk's removals, and that node never restarted. The draft exempted every stopped node; now only that one is exempt.
+- The early release adds a hazard that the draft lacked. A periodic model's unrecorded slice can have the bytes of a released state, and one pin serves both. Each node
+  therefore remembers the last slice that requested a pin. Storing that with the pin would cost a metadata write per start state in every run, so pins that predate the process wait for the run's end instead.
+- A client that reads a running run can lose the race against each release. It repeats once, with the kept states only.
