@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kNameKey = "model.name";
 constexpr const char* kPythonKey = "model.python";
 constexpr const char* kCpuIndependenceKey = "model.cpu_independent";
+constexpr const char* kCommandKey = "model.command";
 constexpr std::string_view kVariablePrefix = "variable.";
 constexpr std::string_view kDirectoryPrefix = "directory.";
 constexpr std::string_view kExclusionPrefix = "exclusion.";
@@ -41,6 +42,8 @@ Result<BundleSettings> decode_settings(const ManifestAttributes& attributes) {
       settings.python_path = value;
     } else if (key == kCpuIndependenceKey && value == "true") {
       settings.is_cpu_independent = true;
+    } else if (key == kCommandKey && value == "true") {
+      settings.is_command = true;
     } else if (key.starts_with(kDirectoryPrefix) && value.starts_with('/')) {
       settings.declared_directories.paths.insert(value);
     } else if (key.starts_with(kExclusionPrefix)) {
@@ -91,6 +94,7 @@ Result<void> validate_layers(const Bundle& bundle) {
                         entry.path);
     }
   }
+  if (bundle.settings.is_command) return {};
   const std::string file_name = bundle.settings.get_model_file_name();
   const ManifestEntry* model_file = find_entry(bundle.model_layer, file_name);
   if (model_file == nullptr || !model_file->is_file())
@@ -158,6 +162,7 @@ ManifestAttributes encode_bundle_settings(const BundleSettings& settings) {
   ManifestAttributes attributes = {{kNameKey, settings.model_name}};
   if (!settings.python_path.empty()) attributes[kPythonKey] = settings.python_path;
   if (settings.is_cpu_independent) attributes[kCpuIndependenceKey] = "true";
+  if (settings.is_command) attributes[kCommandKey] = "true";
   for (const auto& [name, value] : settings.variables)
     attributes[std::string(kVariablePrefix) + name] = value;
   const auto add_list = [&](std::string_view prefix, const auto& values) {

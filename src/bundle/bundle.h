@@ -26,6 +26,7 @@ struct BundleSettings {
   std::map<std::string, std::string> variables{};  // Environment variables, including PATH.
   bool is_cpu_independent = false;
   DeclaredDirectories declared_directories{};
+  bool is_command = false;  // A job gives a command, and there is no model file.
 
   // Returns NAME.so or NAME.model.py, a file at the top of the model layer.
   std::string get_model_file_name() const;

@@ -2,11 +2,16 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <cstring>
+
+#include "host/channel.h"
 
 namespace parareal::host {
 namespace {
@@ -42,6 +47,35 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
 }
 
 }  // namespace
+
+Result<FileDescriptor> create_memory_file(const char* name,
+                                          std::span<const std::byte> content) {
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (file.get() < 0 || !write_exactly(file.get(), content) ||
+      lseek(file.get(), 0, SEEK_SET) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL) != 0) {
+    return make_errno_error("create the memory file", name);
+  }
+  return file;
+}
+
+// Returns the other end.
+Result<FileDescriptor> connect_socket(FileDescriptor& socket) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return make_errno_error("create", "a socket pair");
+  socket = FileDescriptor(ends[0]);
+  return FileDescriptor(ends[1]);
+}
+
+std::string describe_exit(int wait_status, bool is_sandboxed) {
+  int signal_number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
+  if (is_sandboxed && WIFEXITED(wait_status))
+    signal_number = WEXITSTATUS(wait_status) - kSignalExitCodeOffset;
+  if (signal_number <= 0 || signal_number >= NSIG)
+    return fmt::format("exited with code {}", WEXITSTATUS(wait_status));
+  return fmt::format("died of signal {} ({})", signal_number, strsignal(signal_number));
+}
 
 Result<ChildProcess> start_child_process(const HostCommand& command,
                                          const std::filesystem::path& working_directory,

@@ -18,6 +18,7 @@ using Arguments = std::vector<std::string>;
 using Variables = std::map<std::string, std::string>;
 
 constexpr const char* kSandboxModelDirectory = "/model";
+constexpr const char* kSandboxWorkDirectory = "/parareal";
 constexpr const char* kSandboxScratchDirectory = "/tmp";
 
 void append_arguments(Arguments& arguments, const Arguments& suffix) {
@@ -99,8 +100,16 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
   return variables;
 }
 
-Arguments list_host_arguments(const ModelImage& image, const fs::path& model_directory) {
+Arguments list_host_arguments(const ModelImage& image, const ModelCommand* command) {
   const std::string executable = fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
+  if (command != nullptr) {
+    const bool is_sandboxed = image.isolation == pb::ISOLATION_NAMESPACE;
+    Arguments arguments = {executable, "command",
+                           is_sandboxed ? kSandboxWorkDirectory : command->work_directory};
+    append_arguments(arguments, command->arguments);
+    return arguments;
+  }
+  const fs::path model_directory = get_visible_model_directory(image);
   if (image.interpreter.empty())
     return {executable, "library", model_directory / (image.name + ".so")};
   const std::string program = fmt::format(
@@ -111,10 +120,10 @@ Arguments list_host_arguments(const ModelImage& image, const fs::path& model_dir
 
 }  // namespace
 
-Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory) {
+Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory, const ModelCommand* model_command) {
   const Variables variables = list_variables(image, scratch_directory);
   if (image.isolation == pb::ISOLATION_NONE) {
-    HostCommand command{list_host_arguments(image, fs::absolute(image.model_directory)), {}};
+    HostCommand command{list_host_arguments(image, model_command), {}};
     for (const auto& [name, value] : variables)
       command.environment.push_back(fmt::format("{}={}", name, value));
     return command;
@@ -124,6 +133,8 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
   append_arguments(arguments,
                    {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
                     "--bind", scratch_directory, kSandboxScratchDirectory});
+  if (model_command != nullptr)
+    append_arguments(arguments, {"--bind", model_command->work_directory, kSandboxWorkDirectory});
   // The fixed mounts come first, so that no link of the bundle can redirect them.
   RETURN_IF_ERROR(mount_entries(fs::absolute(image.root_directory), "/", arguments));
   append_arguments(arguments, {"--remount-ro", "/", "--chdir", kSandboxScratchDirectory});
@@ -131,11 +142,16 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
   for (const auto& [name, value] : variables)
     append_arguments(arguments, {"--setenv", name, value});
   arguments.emplace_back("--");
-  append_arguments(arguments, list_host_arguments(image, kSandboxModelDirectory));
+  append_arguments(arguments, list_host_arguments(image, model_command));
   return HostCommand{arguments, {}};
 }
 
 }  // namespace host
+
+std::filesystem::path get_visible_model_directory(const ModelImage& image) {
+  return image.isolation == pb::ISOLATION_NONE ? std::filesystem::absolute(image.model_directory)
+                                               : host::kSandboxModelDirectory;
+}
 
 Result<void> check_isolation(pb::Isolation isolation) {
   if (isolation == pb::ISOLATION_NONE) return {};

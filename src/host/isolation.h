@@ -15,7 +15,7 @@ namespace parareal {
 // An unpacked bundle, as a host needs it.
 struct ModelImage {
   std::string name;
-  // Holds NAME.so or NAME.model.py. A sandbox has it at /model.
+  // Holds NAME.so, NAME.model.py or the files of a command. A sandbox has it at /model.
   std::filesystem::path model_directory;
   // A sandbox's root. Without isolation, the model uses the machine's own files.
   std::filesystem::path root_directory{};
@@ -28,6 +28,15 @@ struct ModelImage {
   std::function<Result<void>()> check_files = [] { return Result<void>(); };
 };
 
+// What a host executes in place of loading the image's model.
+struct ModelCommand {
+  std::vector<std::string> arguments;
+  std::filesystem::path work_directory;  // A sandbox has it at /parareal, and may write it.
+};
+
+// The path at which the model sees image.model_directory.
+std::filesystem::path get_visible_model_directory(const ModelImage& image);
+
 // Fails, with the cause and the remedies, if this process cannot start hosts at that level.
 Result<void> check_isolation(pb::Isolation isolation);
 
@@ -39,7 +48,8 @@ struct HostCommand {
 };
 
 Result<HostCommand> make_host_command(const ModelImage& image,
-                                      const std::filesystem::path& scratch_directory);
+                                      const std::filesystem::path& scratch_directory,
+ const ModelCommand* model_command = nullptr);
 
 }  // namespace host
 }  // namespace parareal

@@ -24,6 +24,8 @@
 #include "scheme/model/state_description.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/problem.h"
+#include "job/command_json.h"
+#include "job/parameter_json.h"
 
 namespace parareal {
 namespace {
@@ -36,15 +38,11 @@ constexpr std::array<std::string_view, 3> kPriorityNames{"normal", "low", "urgen
 constexpr std::array<std::string_view, 2> kCostModeNames{"spin", "sleep"};
 
 constexpr size_t kMaxNameSizeBytes = 200;
-constexpr size_t kMaxParameterTextSizeBytes = 4096;
 // The state_description of a run that release 906f353 stored lists its model's files.
 constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
 constexpr size_t kMaxParameterCount = 4096;
-constexpr size_t kMaxParameterArraySize = 1024;
 constexpr size_t kMaxInputCount = 32;
 constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
-// Parameters are stored as doubles, which hold every integer up to this one.
-constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
 constexpr int kMaxSlotCount = 1'000'000;
 constexpr double kMinVariableTolerance = 1e-30;
 constexpr double kMaxTolerance = 1e30;
@@ -54,31 +52,6 @@ constexpr double kMaxStepCostUs = 3.6e9;
 constexpr double kDefaultSolveTimeoutS = 86'400;
 constexpr double kMinSolveTimeoutS = 0.001;
 constexpr double kMaxSolveTimeoutS = 30 * 86'400;
-
-bool is_exact_double(const json& value) {
-  if (value.is_number_float()) return std::isfinite(value.get<double>());
-  return convert_to_integer(value, -kMaxExactInteger, kMaxExactInteger).has_value();
-}
-
-void read_parameter(JsonReader& table, const std::string& key, pb::ModelParameter& parameter) {
-  parameter.set_key(key);
-  const json& value = *table.get_value(key);
-  if (value.is_boolean()) {
-    parameter.set_boolean(value.get<bool>());
-  } else if (value.is_string()) {
-    parameter.set_text(table.get_text(key, kMaxParameterTextSizeBytes));
-  } else if (is_exact_double(value)) {
-    parameter.set_number(value.get<double>());
-  } else if (value.is_array() && value.size() <= kMaxParameterArraySize &&
-             std::all_of(value.begin(), value.end(), is_exact_double)) {
-    auto& numbers = *parameter.mutable_numbers();
-    for (const json& element : value) numbers.add_values(element.get<double>());
-  } else {
-    table.refuse_value(key, fmt::format("a boolean, a string, a finite number (an integer at most "
-                                        "2^53 in magnitude) or an array of at most {} such numbers",
-                                        kMaxParameterArraySize));
-  }
-}
 
 // Reads the keys of `table`, which is `parent`'s member `table_key`, that have no fixed meaning.
 void read_parameters(JsonReader& parent, const std::string& table_key, JsonReader& table,
@@ -130,9 +103,15 @@ void read_input(JsonReader table, pb::ModelInput& input) {
 
 void read_model(JsonReader& job, pb::ModelSpecification& model) {
   JsonReader table = job.get_object("model");
-  model.set_name(table.get_text("name", kMaxNameSizeBytes, "ocean-heat"));
+  const json* object = job.get_value("model");
+  const bool is_command = object != nullptr && is_command_table(*object);
+  model.set_name(table.get_text("name", kMaxNameSizeBytes, is_command ? kDefaultCommandModelName : "ocean-heat"));
   JsonReader inputs = table.get_object("inputs");
-  read_parameters(job, "model", table, *model.mutable_parameters());
+  if (is_command) {
+    read_command_model(table, *model.mutable_command());
+  } else {
+    read_parameters(job, "model", table, *model.mutable_parameters());
+  }
 
   const std::vector<std::string> input_names = inputs.get_unread_keys();
   const int64_t part_count = std::ranges::count_if(input_names, is_later_part);
@@ -185,6 +164,8 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_cpu_class(job.get_text("cpu_class", kMaxCpuClassSizeBytes, ""));
   problem.set_slots_per_solve(
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
+  if (const int64_t multiple = job.get_integer("step_multiple", 1, kMaxStepCount, 1); multiple > 1)
+    problem.set_step_multiple(multiple);
   read_variable_tolerances(job, problem);
   read_model(job, *problem.mutable_model());
   read_model_bundle(job, *problem.mutable_model());
@@ -250,22 +231,6 @@ void read_cost(JsonReader table, pb::Job& job) {
   table.refuse_unread_keys();
 }
 
-// Writes 200 rather than 200.0, as the user did.
-json format_number(double number) {
-  const auto integer = convert_to_integer(number, -kMaxExactInteger, kMaxExactInteger);
-  const bool is_negative_zero = number == 0 && std::signbit(number);
-  return integer && !is_negative_zero ? json(*integer) : json(number);
-}
-
-json format_parameter(const pb::ModelParameter& parameter) {
-  if (parameter.has_boolean()) return parameter.boolean();
-  if (parameter.has_text()) return parameter.text();
-  if (parameter.has_number()) return format_number(parameter.number());
-  json numbers = json::array();
-  for (const double number : parameter.numbers().values()) numbers.push_back(format_number(number));
-  return numbers;
-}
-
 json format_parameters(const ParameterList& parameters) {
   json table = json::object();
   for (const auto& parameter : parameters) table[parameter.key()] = format_parameter(parameter);
@@ -273,7 +238,7 @@ json format_parameters(const ParameterList& parameters) {
 }
 
 json format_model(const pb::ModelSpecification& model) {
-  json table = format_parameters(model.parameters());
+  json table = model.has_command() ? format_command_model(model.command()) : format_parameters(model.parameters());
   // A model may report a default for either key, which no job can set.
   table["name"] = model.name();
   table.erase("inputs");
@@ -351,6 +316,7 @@ json format_job(const pb::Job& job) {
   if (!problem.cpu_class().empty()) document["cpu_class"] = problem.cpu_class();
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.deadline_at_ms() > 0) document["deadline"] = format_deadline(job.deadline_at_ms());
+  if (problem.step_multiple() > 0) document["step_multiple"] = problem.step_multiple();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (!job.deliver_to().empty()) document["deliver_to"] = job.deliver_to();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());

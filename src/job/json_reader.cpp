@@ -188,8 +188,16 @@ JsonReader JsonReader::get_object(const std::string& key) {
   return reader;
 }
 
+JsonReader JsonReader::get_element(const std::string& key, int index, const json& object) {
+  if (!object.is_object()) refuse_value(key, "an array of tables");
+  JsonReader reader(object, key);
+  reader.key_prefix_ = fmt::format("{}{}[{}].", key_prefix_, key, index);
+  reader.errors_ = errors_;
+  return reader;
+}
+
 const json* JsonReader::get_value(const std::string& key) {
-  read_keys_.push_back(key);
+  if (std::ranges::count(read_keys_, key) == 0) read_keys_.push_back(key);
   const auto member = object_->find(key);
   return member == object_->end() ? nullptr : &*member;
 }

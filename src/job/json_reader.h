@@ -46,6 +46,8 @@ class JsonReader {
   Digest get_digest(const std::string& key);
   // An absent key reads as an empty object.
   JsonReader get_object(const std::string& key);
+  // Reads `object`, which outlives the result, as the element `index` of the array `key`.
+  JsonReader get_element(const std::string& key, int index, const nlohmann::json& object);
   // Returns nullptr if `key` is absent.
   const nlohmann::json* get_value(const std::string& key);
 

@@ -31,6 +31,7 @@
 #include "worker/process/process_tree.h"
 #include "worker/process/worker_channel.h"
 #include "worker/solver_sampling.h"
+#include "worker/command_worker.h"
 
 namespace parareal {
 namespace {
@@ -92,9 +93,11 @@ class WorkerServer {
       : bundle_cache_directory_(std::move(bundle_cache_directory)), channel_(channel) {}
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
+    if (request.has_create_model()) creation_request_ = request.create_model();
+    if (has_command_model(creation_request_.problem()) && !request.has_pay_cost())
+      return handle_command_request(creation_request_, bundle_cache_directory_, request, response);
     switch (request.request_case()) {
       case pb::WorkerRequest::kCreateModel:
-        creation_request_ = request.create_model();
         if (!creation_request_.problem().has_model()) return {};  // For a gang's coordinator.
         model_ = create_model(creation_request_);
         RETURN_IF_ERROR(model_);

@@ -13,6 +13,9 @@ struct BundleRequest {
   std::filesystem::path source;
   std::string model_name{};                 // If not empty, the NAME that the model must have.
   std::filesystem::path cache_directory{};  // Keeps packs and bytecode for later calls. Required.
+  // If set, the first word of a command model's command. `source` is then its directory, and
+  // `model_name` is required.
+  std::string command_program{};
 };
 
 // Copies share their state. Thread-safe.

@@ -26,6 +26,10 @@ void append_if_absent(std::vector<std::string>& values, const std::string& value
   if (std::ranges::find(values, value) == values.end()) values.push_back(value);
 }
 
+bool is_python_program(const fs::path& path) {
+  return path.filename().native().starts_with("python3") || path.filename() == "python";
+}
+
 // Returns the path after "#!", the name after "#!/usr/bin/env", or else the empty string.
 Result<std::string> read_shebang(const LayerFile& file) {
   const auto prefix = file.read_range(0, std::min(file.size_bytes, kMaxShebangSizeBytes));
@@ -53,6 +57,7 @@ class EnvironmentBuilder {
           add_python(get_variable("PARAREAL_PYTHON", "python3"), /*needs_numpy=*/true, {}));
     }
     RETURN_IF_ERROR(add_declared_files());
+    if (source_.is_command()) RETURN_IF_ERROR(add_command_program());
     RETURN_IF_ERROR(add_script_interpreters());
     RETURN_IF_ERROR(libraries_.add_model_libraries());
     RETURN_IF_ERROR(libraries_.add_environment_libraries(layer_));
@@ -65,7 +70,7 @@ class EnvironmentBuilder {
     if (!python_directories_.empty())
       variables_["PYTHONPATH"] = fmt::to_string(fmt::join(python_directories_, ":"));
     return BundleSettings{source_.name, source_.is_python() ? python_->interpreter : "", variables_,
-                          config_.is_cpu_independent, environment_.get_declared_directories()};
+                          config_.is_cpu_independent, environment_.get_declared_directories(), source_.is_command()};
   }
 
  private:
@@ -109,12 +114,37 @@ class EnvironmentBuilder {
         return make_error(ErrorCode::kInvalidArgument, "the program '{}' of {} is not on PATH",
                           name, source_.get_config_name());
       }
-      RETURN_IF_ERROR(environment_.add_path(path));
-      append_if_absent(program_directories_, path.parent_path());
-      std::error_code ignored_error;
-      program_paths_.insert(fs::canonical(path, ignored_error));
+      RETURN_IF_ERROR(add_program(path));
     }
     return {};
+  }
+
+  Result<void> add_program(const fs::path& path) {
+    append_if_absent(program_directories_, path.parent_path());
+    std::error_code ignored_error;
+    program_paths_.insert(fs::canonical(path, ignored_error));
+    return environment_.add_path(path);
+  }
+
+  Result<void> add_command_program() {
+    const fs::path program = source_.command_program;
+    if (program.is_relative() && program.has_parent_path()) return {};  // In the model layer.
+    // The mpirun of the MPI that the model links takes precedence over the first one on PATH.
+    RETURN_IF_ERROR(libraries_.add_model_libraries());
+    RETURN_IF_ERROR(add_open_mpi());
+    const fs::path path = find_program(program);
+    if (path.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.command starts with '{0}', which is no program on PATH; write "
+                        "'./{0}' for a file of model.directory",
+                        program.string());
+    }
+    if (is_python_program(path)) return add_python(path, /*needs_numpy=*/false, {});
+    // The mpirun of MPICH starts the ranks through this program.
+    const fs::path proxy_path = path.parent_path() / "hydra_pmi_proxy";
+    if (program.filename().native().starts_with("mpi") && access(proxy_path.c_str(), X_OK) == 0)
+      RETURN_IF_ERROR(add_program(proxy_path));
+    return add_program(path);
   }
 
   // Covers the scripts among the model's files and the declared programs.
@@ -134,7 +164,7 @@ class EnvironmentBuilder {
     for (const auto& [interpreter, script_paths] : scripts_by_interpreter) {
       // A script whose interpreter is not installed fails in the bundle as it does outside.
       const fs::path path = find_program(interpreter);
-      if (path.filename().native().starts_with("python3") || path.filename() == "python") {
+      if (is_python_program(path)) {
         RETURN_IF_ERROR(add_python(path, /*needs_numpy=*/false, script_paths));
       } else if (!path.empty()) {
         RETURN_IF_ERROR(environment_.add_path(path));

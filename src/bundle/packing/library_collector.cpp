@@ -56,6 +56,7 @@ Result<void> LibraryCollector::add_model_libraries() {
   }
   const auto linked_files = add_closures(files);
   RETURN_IF_ERROR(linked_files);
+  if (source_.is_command()) return {};  // No host loads it, so its symbols are as they are outside.
   bool has_model = source_.is_python();
   for (const auto& [file, dependencies, closure] : *linked_files) {
     const bool is_model = file.get_model_layer_path() == source_.file_name;

@@ -128,6 +128,17 @@ Result<std::set<fs::path>> list_roots(const ModelSource& source, bool is_whole_d
   return roots;
 }
 
+Result<ModelSource> collect_files(ModelSource source, bool is_whole_directory) {
+  RETURN_IF_ERROR(validate_model_name(source.name));
+  Result<BundleConfig> config = read_bundle_config(source.directory / source.get_config_name());
+  RETURN_IF_ERROR(config);
+  source.config = *std::move(config);
+  const auto roots = list_roots(source, is_whole_directory);
+  RETURN_IF_ERROR(roots);
+  RETURN_IF_ERROR(ModelCollector(source).add_roots(*roots));
+  return source;
+}
+
 }  // namespace
 
 Result<ModelSource> read_model_source(const fs::path& source_path, const std::string& model_name) {
@@ -141,16 +152,15 @@ Result<ModelSource> read_model_source(const fs::path& source_path, const std::st
   RETURN_IF_ERROR(file_name);
 
   const fs::path absolute_path = fs::absolute(source_path);
-  ModelSource source{get_model_name(*file_name),
-                     is_directory ? absolute_path : absolute_path.parent_path(), *file_name};
-  RETURN_IF_ERROR(validate_model_name(source.name));
-  Result<BundleConfig> config = read_bundle_config(source.directory / source.get_config_name());
-  RETURN_IF_ERROR(config);
-  source.config = *std::move(config);
-  const auto roots = list_roots(source, is_directory);
-  RETURN_IF_ERROR(roots);
-  RETURN_IF_ERROR(ModelCollector(source).add_roots(*roots));
-  return source;
+  return collect_files({get_model_name(*file_name),
+                     is_directory ? absolute_path : absolute_path.parent_path(), *file_name}, is_directory);
+}
+
+Result<ModelSource> read_command_source(const fs::path& directory, const std::string& model_name,
+                                        const std::string& command_program) {
+  if (std::error_code ignored_error; !fs::is_directory(directory, ignored_error))
+    return make_error(ErrorCode::kInvalidArgument, "expected a directory as model.directory");
+  return collect_files({.name = model_name, .directory = fs::absolute(directory), .file_name = "", .command_program = command_program}, /*is_whole_directory=*/true);
 }
 
 Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names) {

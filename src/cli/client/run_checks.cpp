@@ -36,6 +36,8 @@ const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certif
   }
   if (certificate.error_bound() > problem.tolerance()) return "error_bound";
   if (!problem.has_scheme()) return nullptr;
+  if (has_command_model(problem))
+    return certificate.jump() == 0 && certificate.error_bound() == 0 ? nullptr : "error_bound";
   if (certificate.output().size_bytes() != problem.state_size_bytes()) return "size_bytes";
   if (certificate.diagnostics().size_bytes() != get_diagnostics_size_bytes(problem, slice_index)) {
     return "diagnostics_size_bytes";

@@ -2,9 +2,11 @@
 //
 //   parareal-host library PATH
 //   parareal-host program PATH ARGUMENT...
+//   parareal-host command DIRECTORY PATH ARGUMENT...
 //
 // A child process runs the model: it loads the library, or executes the program, which serves the
-// channel itself. The parent runs no model code. It kills all its descendants as soon as that child
+// channel itself, or executes the command in DIRECTORY, without a channel.
+// The parent runs no model code. It kills all its descendants as soon as that child
 // or the service has ended, and then ends as the child did.
 #include <fcntl.h>
 #include <linux/keyctl.h>
@@ -56,8 +58,14 @@ int run_model(char** arguments) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "parareal-model");
   if (std::strcmp(arguments[1], "library") == 0) return serve_library(arguments[2]);
-  execvp(arguments[2], arguments + 2);
-  std::fprintf(stderr, "cannot run %s: %s\n", arguments[2], std::strerror(errno));
+  const bool is_command = std::strcmp(arguments[1], "command") == 0;
+  char** program_arguments = arguments + (is_command ? 3 : 2);
+  if (is_command) {
+    for (int descriptor = kSocketDescriptor; descriptor < kHostDescriptorCount; ++descriptor)
+      close(descriptor);
+  }
+  if (!is_command || chdir(arguments[2]) == 0) execvp(program_arguments[0], program_arguments);
+  std::fprintf(stderr, "error: cannot run %s: %s\n", program_arguments[0], std::strerror(errno));
   return EXIT_FAILURE;
 }
 

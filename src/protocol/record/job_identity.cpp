@@ -63,6 +63,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   if (original.has_output_request()) *problem.mutable_output_request() = original.output_request();
   pb::ModelSpecification& model = *problem.mutable_model();
   model.set_name(original.model().name());
+  if (original.model().has_command()) *model.mutable_command() = original.model().command();
+  problem.set_step_multiple(original.step_multiple());
   for (const pb::ModelInput& input : original.model().inputs()) {
     if (!ignored_input_names.contains(input.name())) *model.add_inputs() = input;
   }

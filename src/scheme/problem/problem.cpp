@@ -13,8 +13,53 @@
 namespace parareal {
 namespace {
 
+int64_t get_step_multiple(const pb::Problem& problem) {
+  return std::max<int64_t>(problem.step_multiple(), 1);
+}
+
+// A slice consists of whole blocks of step_multiple steps. The run's last block may be shorter.
+int64_t count_blocks(const pb::Problem& problem) {
+  return (problem.step_count() - 1) / get_step_multiple(problem) + 1;
+}
+
 int64_t get_first_step_index(const pb::Problem& problem, int slice_index) {
-  return problem.first_step_index() + problem.step_count() * slice_index / problem.slice_count();
+  const int64_t block_index = count_blocks(problem) * slice_index / problem.slice_count();
+  return problem.first_step_index() +
+         std::min(block_index * get_step_multiple(problem), problem.step_count());
+}
+
+Result<void> validate_step_multiple(const pb::Problem& problem) {
+  if (problem.step_multiple() == 0) return {};
+  if (!problem.model().has_command()) {
+    return make_error(ErrorCode::kInvalidArgument, "step_multiple={} requires model.command",
+                      problem.step_multiple());
+  }
+  if (problem.first_step_index() % get_step_multiple(problem) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the run starts at step {}; expected a multiple of step_multiple={}",
+                      problem.first_step_index(), problem.step_multiple());
+  }
+  if (problem.slice_count() <= count_blocks(problem)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "slices={} is invalid; expected at most {} for steps={} and step_multiple={}",
+                    problem.slice_count(), count_blocks(problem), problem.step_count(),
+                    problem.step_multiple());
+}
+
+Result<void> validate_command_problem(const pb::Problem& problem) {
+  const pb::ModelSpecification& model = problem.model();
+  const bool has_other_input = std::ranges::any_of(model.inputs(), [](const pb::ModelInput& input) {
+    return input.name() != "initial_state" || input.is_series();
+  });
+  const char* conflict =
+      has_other_input                ? "[model.inputs]; put its files into model.directory"
+      : problem.has_output_request() ? "[output]; list its files in model.outputs"
+      : !problem.scheme_options().empty() ? "[scheme], because its slices run in sequence"
+      : !problem.variable_tolerances().empty() ? "[tolerances], because its result is exact"
+      : model.name() == "ocean-heat" ? "model.name=ocean-heat, which is built in"
+                                               : nullptr;
+  if (conflict == nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument, "a job with model.command cannot have {}", conflict);
 }
 
 Result<void> validate_input(const pb::ModelInput& input) {
@@ -63,9 +108,9 @@ int64_t get_end_step_index(const pb::Problem& problem, int slice_index) {
 }
 
 int find_slice_index(const pb::Problem& problem, int64_t step_index) {
-  // floor(steps * n / N) <= offset holds exactly if steps * n < (offset + 1) * N.
-  const int64_t offset = step_index - problem.first_step_index();
-  const int64_t slice_index = ((offset + 1) * problem.slice_count() - 1) / problem.step_count();
+  // floor(blocks * n / N) <= offset holds exactly if blocks * n < (offset + 1) * N.
+  const int64_t offset = (step_index - problem.first_step_index()) / get_step_multiple(problem);
+  const int64_t slice_index = ((offset + 1) * problem.slice_count() - 1) / count_blocks(problem);
   return static_cast<int>(std::min<int64_t>(slice_index, problem.slice_count() - 1));
 }
 
@@ -90,6 +135,8 @@ Result<void> validate_problem(const pb::Problem& problem) {
                       problem.tolerance());
   }
   RETURN_IF_ERROR(validate_variable_tolerances(problem));
+  RETURN_IF_ERROR(validate_step_multiple(problem));
+  if (problem.model().has_command()) RETURN_IF_ERROR(validate_command_problem(problem));
   if (!pb::Schedule_IsValid(problem.schedule())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "schedule={} is invalid; expected throughput or latency",

@@ -20,7 +20,8 @@ constexpr int64_t kMaxSampleStepCount = 16;
 
 std::vector<pb::Task> make_sample_tasks(const pb::Problem& problem,
                                         const pb::Certificate& certificate) {
-  if (!problem.model().has_bundle()) return {};
+  // A launch needs solve slots, and may not be able to end after a few steps.
+  if (!problem.model().has_bundle() || problem.model().has_command()) return {};
   const int slice_count = problem.slice_count();
   const int sample_count =
       std::clamp(slice_count / kSlicesPerSample, kMinSampleCount, kMaxSampleCount);

@@ -54,7 +54,7 @@ std::vector<std::string> get_scheme_warnings(const pb::Problem& problem) {
   }
   const pb::SchemeReason reason = problem.scheme().reason();
   const bool is_preferred = is_split && problem.scheme().predicted_parallel_work_ratio() > 0;
-  if (is_preferred || reason == pb::SCHEME_REASON_REQUESTED ||
+  if (is_preferred || problem.model().has_command() || reason == pb::SCHEME_REASON_REQUESTED ||
       reason == pb::SCHEME_REASON_ONE_SLICE)
     return {};
   return {
@@ -87,6 +87,7 @@ std::vector<SolverDescription> describe_solvers(const pb::Problem& problem) {
 }
 
 std::string describe_reason(const pb::Problem& problem) {
+  if (problem.model().has_command()) return "a command model has no parallelism in time";
   const std::string& model_name = problem.model().name();
   switch (problem.scheme().reason()) {
     case pb::SCHEME_REASON_REQUESTED:

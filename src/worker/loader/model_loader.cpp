@@ -29,6 +29,25 @@ ModelImage make_model_image(const UnpackedBundle& bundle, pb::Isolation isolatio
 
 }  // namespace
 
+Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
+                                    const std::filesystem::path& cache_directory,
+                                    pb::Isolation isolation) {
+  // An image remembers the files that it has verified.
+  static std::mutex mutex;
+  static std::map<std::pair<Digest, pb::Isolation>, ModelImage> images;
+  const std::pair key(specification.bundle().blobs().root().digest(), isolation);
+  const std::lock_guard lock(mutex);
+  if (images.contains(key)) return images.at(key);
+  const Result<UnpackedBundle> bundle = BundleCache(cache_directory).open(key.first);
+  RETURN_IF_ERROR(bundle);
+  if (bundle->get_bundle().settings.is_command != specification.has_command()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the bundle of model.name={} {} model.command", specification.name(),
+                      specification.has_command() ? "was not created for a job with" : "requires");
+  }
+  return images[key] = make_model_image(*bundle, isolation);
+}
+
 Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& specification,
                                                 const std::filesystem::path& cache_directory,
                                                 pb::Isolation isolation) {
@@ -38,10 +57,9 @@ Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& sp
   const std::lock_guard lock(mutex);
   std::unique_ptr<ModelProxy>& model = models[{manifest_digest, isolation}];
   if (model != nullptr) return model.get();
-  const Result<UnpackedBundle> bundle = BundleCache(cache_directory).open(manifest_digest);
-  RETURN_IF_ERROR(bundle);
-  Result<std::unique_ptr<ModelProxy>> new_model =
-      load_hosted_model(make_model_image(*bundle, isolation));
+  const Result<ModelImage> image = load_model_image(specification, cache_directory, isolation);
+  RETURN_IF_ERROR(image);
+  Result<std::unique_ptr<ModelProxy>> new_model = load_hosted_model(*image);
   RETURN_IF_ERROR(new_model);
   model = *std::move(new_model);
   return model.get();

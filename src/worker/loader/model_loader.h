@@ -7,11 +7,16 @@
 
 #include "common/result.h"
 #include "scheme/scheme.pb.h"
+#include "host/isolation.h"
 
 namespace parareal {
 
-// Returns a ModelProxy of the bundle of `specification`, which must be unpacked in the BundleCache
-// `cache_directory`. It stays valid until the process exits. Thread-safe.
+// The bundle of `specification` must be unpacked in the BundleCache `cache_directory`. Both results
+// stay valid until the process exits. Thread-safe.
+Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
+                                    const std::filesystem::path& cache_directory,
+                                    pb::Isolation isolation);
+// Returns a ModelProxy.
 Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& specification,
                                                 const std::filesystem::path& cache_directory,
                                                 pb::Isolation isolation);

@@ -1,0 +1,1 @@
+parareal_add_component(command DEPENDS parareal_host parareal_storage)

@@ -1,0 +1,56 @@
+// Computes the slices of a command model, in a worker or a client.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "command/launch.h"
+
+namespace parareal {
+
+struct SliceArchives {
+  BlobFile state;
+  std::optional<BlobFile> outputs{};  // Absent if the launch has written none.
+};
+
+struct CommandTaskOutput {
+  pb::TaskResult result;
+  std::vector<BlobFile> files;  // One for each of result.outputs().
+};
+
+class CommandSolver {
+ public:
+  using OutputPathGetter = std::function<std::filesystem::path(int output_index)>;
+  using InterruptCheck = std::function<Result<void>()>;
+
+  // `problem` is complete. An error of `check_interrupt` ends a launch within a second.
+  CommandSolver(
+      ModelImage image, pb::Problem problem,
+      InterruptCheck check_interrupt = [] { return Result<void>(); })
+      : image_(std::move(image)),
+        problem_(std::move(problem)),
+        check_interrupt_(std::move(check_interrupt)) {}
+
+  // Runs one launch, and writes its archives to the two paths. A failure of the model gives
+  // kModelFailure. It may be a fault of this host, and so is not the slice's value. Thread-safe.
+  Result<SliceArchives> solve(StepRange steps, const BlobFile& start_state,
+                              const std::filesystem::path& state_path,
+                              const std::filesystem::path& outputs_path) const;
+
+  // `inputs` are those of `task`. `initial_state` is the problem's input of that name, or null.
+  Result<CommandTaskOutput> run_task(const pb::Task& task, std::span<const BlobFile> inputs,
+                                     const BlobFile* initial_state,
+                                     const OutputPathGetter& get_output_path) const;
+
+ private:
+  Result<void> run_and_check_launch(Launch& launch) const;
+
+  const ModelImage image_;
+  const pb::Problem problem_;
+  const InterruptCheck check_interrupt_;
+};
+
+}  // namespace parareal

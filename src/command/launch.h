@@ -1,0 +1,59 @@
+// One execution of a command model, over a range of steps.
+#pragma once
+
+#include <memory>
+
+#include "command/archive.h"
+#include "command/launch_plan.h"
+#include "host/command_process.h"
+
+namespace parareal {
+
+struct StateFile : ArchiveSource {
+  const pb::CommandModel::StateRule* rule;  // The first that matches.
+};
+
+class Launch {
+ public:
+  // Prepares the work directory. `image` and `problem` outlive the result. `start_state` is an
+  // archive, or null for none. Fails with kInvalidArgument if a template or the archive is invalid.
+  static Result<std::unique_ptr<Launch>> create(const ModelImage& image, const pb::Problem& problem,
+                                                StepRange steps, const BlobFile* start_state);
+  Launch(const Launch&) = delete;
+  // Removes every file of the launch.
+  ~Launch();
+
+  // As run_model_command. Then copies the end of each log file to standard error. Call it once.
+  Result<void> run(const CommandMonitor& monitor);
+
+  // These list the regular files that `run` has written, also if it failed, and no file twice.
+  const std::vector<StateFile>& list_state_files() const { return state_files_; }
+  const std::vector<ArchiveSource>& list_output_files() const { return output_files_; }
+  // The first has the command's standard output and error, and exists from the start of `run` on.
+  const std::vector<ArchiveSource>& list_log_files() const { return log_files_; }
+
+  StepRange get_steps() const { return steps_; }
+  const LaunchPlan& get_plan() const { return plan_; }
+  const TemplateVariables& get_variables() const { return variables_; }
+  std::filesystem::path get_work_directory() const { return scratch_directory_ / "run"; }
+  // The variables that any template has read.
+  std::set<std::string> list_used_variables() const;
+
+ private:
+  Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps);
+  Result<void> classify_written_files();
+  void forward_log_files() const;
+
+  const ModelImage& image_;
+  const pb::CommandModel& model_;
+  const StepRange steps_;
+  const TemplateVariables variables_;
+  const TemplateVariables state_variables_;
+  LaunchPlan plan_;
+  std::filesystem::path scratch_directory_;
+  std::vector<StateFile> state_files_;
+  std::vector<ArchiveSource> output_files_;
+  std::vector<ArchiveSource> log_files_;
+};
+
+}  // namespace parareal

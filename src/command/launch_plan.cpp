@@ -1,0 +1,115 @@
+#include "command/launch_plan.h"
+
+#include <fmt/ranges.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "command/archive.h"
+
+namespace parareal {
+namespace {
+
+Result<std::string> render_key(const TemplateVariables& variables, std::string_view key,
+                               const std::string& text) {
+  Result<std::string> result = variables.render(text);
+  if (result) return result;
+  return make_error(result.error().code, "model.{}: {}", key, result.error().message);
+}
+
+Result<void> append_pattern(const TemplateVariables& variables, std::string_view key,
+                            const std::string& text, std::vector<std::string>& patterns) {
+  Result<std::string> pattern = render_key(variables, key, text);
+  RETURN_IF_ERROR(pattern);
+  if (pattern->starts_with("./")) pattern->erase(0, 2);
+  if (!is_normal_relative_path(*pattern)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.{} has the pattern {:?}; expected a relative path of files, without "
+                      "\"..\", such as \"RESTART/*\"",
+                      key, *pattern);
+  }
+  patterns.push_back(*std::move(pattern));
+  return {};
+}
+
+// A wildcard of `read` stands for the text that the only wildcard of `write` has matched.
+Result<void> check_renaming(const std::string& write, const std::string& read) {
+  const int64_t star_count = std::ranges::count(read, '*');
+  const bool has_other_wildcard = (write + read).find_first_of("?[\\") != std::string::npos;
+  if (star_count == 0 ||
+      (star_count == 1 && std::ranges::count(write, '*') == 1 && !has_other_wildcard)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.state has write={:?} and read={:?}; expected no * in read, or one * and "
+                    "no other wildcard in each",
+                    write, read);
+}
+
+}  // namespace
+
+Result<LaunchPlan> make_launch_plan(const pb::CommandModel& model,
+                                    const TemplateVariables& variables,
+                                    const TemplateVariables& state_variables) {
+  LaunchPlan plan;
+  for (const std::string& text : model.arguments()) {
+    const Result<std::string> argument = render_key(variables, "command", text);
+    RETURN_IF_ERROR(argument);
+    plan.arguments.push_back(*argument);
+  }
+  for (const pb::CommandModel::NamedTemplate& variable : model.environment()) {
+    const Result<std::string> value = render_key(variables, "environment", variable.text());
+    RETURN_IF_ERROR(value);
+    plan.environment[variable.name()] = *value;
+  }
+  for (const pb::CommandModel::StateRule& rule : model.state()) {
+    RETURN_IF_ERROR(append_pattern(state_variables, "state", rule.write(), plan.state_patterns));
+    for (const pb::CommandModel::NamedTemplate& value : rule.expected())
+      RETURN_IF_ERROR(render_key(variables, "state.expected", value.text()));
+  }
+  for (const std::string& text : model.outputs())
+    RETURN_IF_ERROR(append_pattern(variables, "outputs", text, plan.output_patterns));
+  for (const std::string& text : model.logs())
+    RETURN_IF_ERROR(append_pattern(variables, "logs", text, plan.log_patterns));
+  return plan;
+}
+
+std::optional<int> find_matching_pattern(const std::vector<std::string>& patterns,
+                                         const std::string& name) {
+  for (int index = 0; index < std::ssize(patterns); ++index) {
+    if (fnmatch(patterns[index].c_str(), name.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0) return index;
+  }
+  return std::nullopt;
+}
+
+Result<StateNames> StateNames::create(const pb::CommandModel& model,
+                                      const TemplateVariables& state_variables) {
+  StateNames names;
+  for (const pb::CommandModel::StateRule& rule : model.state()) {
+    RETURN_IF_ERROR(append_pattern(state_variables, "state", rule.write(), names.write_patterns_));
+    if (rule.read().empty()) {
+      names.read_patterns_.emplace_back();
+      continue;
+    }
+    RETURN_IF_ERROR(append_pattern(state_variables, "state", rule.read(), names.read_patterns_));
+    RETURN_IF_ERROR(check_renaming(names.write_patterns_.back(), names.read_patterns_.back()));
+  }
+  return names;
+}
+
+Result<std::string> StateNames::get_read_name(const std::string& written_name) const {
+  const std::optional<int> index = find_matching_pattern(write_patterns_, written_name);
+  if (!index) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the start state has the file {}; expected one that model.state matches: {}",
+                      written_name, fmt::join(write_patterns_, ", "));
+  }
+  std::string name = read_patterns_[*index];
+  if (name.empty()) return written_name;
+  const std::string& pattern = write_patterns_[*index];
+  if (const size_t offset = name.find('*'); offset != std::string::npos)
+    name.replace(offset, 1, written_name, pattern.find('*'), written_name.size() + 1 - pattern.size());
+  return name;
+}
+
+}  // namespace parareal

@@ -1,0 +1,46 @@
+// The keys of a command model with their templates rendered for one launch.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "command/template.h"
+
+namespace parareal {
+
+// The patterns are relative paths, with the wildcards of a shell.
+struct LaunchPlan {
+  std::vector<std::string> arguments;
+  std::map<std::string, std::string> environment;
+  std::vector<std::string> state_patterns;  // One for each state rule.
+  std::vector<std::string> output_patterns;
+  std::vector<std::string> log_patterns;
+};
+
+// Fails with kInvalidArgument, and names the job key. `state_variables` are those of the launch's
+// last step.
+Result<LaunchPlan> make_launch_plan(const pb::CommandModel& model,
+                                    const TemplateVariables& variables,
+                                    const TemplateVariables& state_variables);
+
+// Returns the index of the first of `patterns` that `name` matches.
+std::optional<int> find_matching_pattern(const std::vector<std::string>& patterns,
+                                         const std::string& name);
+
+// Gives the files of a saved state the names under which the next launch reads them.
+class StateNames {
+ public:
+  // `state_variables` are those of the state's step. Fails as make_launch_plan does.
+  static Result<StateNames> create(const pb::CommandModel& model,
+                                   const TemplateVariables& state_variables);
+
+  Result<std::string> get_read_name(const std::string& written_name) const;
+
+ private:
+  std::vector<std::string> write_patterns_;
+  std::vector<std::string> read_patterns_;  // Empty for a rule that keeps the names.
+};
+
+}  // namespace parareal
