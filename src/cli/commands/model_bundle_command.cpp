@@ -4,6 +4,7 @@
 #include "cli/support/console.h"
 #include "common/atomic_file.h"
 #include "job/bundle_json.h"
+#include "job/command_json.h"
 
 namespace parareal::cli {
 namespace {
@@ -13,17 +14,20 @@ namespace fs = std::filesystem;
 struct ModelBundleCommand {
   std::string source;
   std::string model_name;
+  std::string command_program;
   std::string output_directory;
 
   void add_options(Command& command) {
     command.add_required("SOURCE", source, "File or directory of the model")
         .add_option("--name", model_name, "Selects one of several models in the directory")
+        .add_option("--command", command_program, "Bundle the directory of a command model whose command starts with this program")
         .add_option("--output", output_directory,
                     "Write each blob into this directory, named by its SHA-256 digest");
   }
 
   Result<ExitCode> execute() const {
-    const Result<std::shared_ptr<const PackedBundle>> packed = pack_model(source, model_name);
+    const bool has_default_name = model_name.empty() && !command_program.empty();
+    const Result<std::shared_ptr<const PackedBundle>> packed = pack_model(source, has_default_name ? kDefaultCommandModelName : model_name, command_program);
     RETURN_IF_ERROR(packed);
     const Bundle& bundle = (*packed)->get_bundle();
     if (!output_directory.empty()) fs::create_directories(output_directory);

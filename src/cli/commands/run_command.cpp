@@ -17,6 +17,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "common/limits.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -115,10 +116,11 @@ struct RunCommand {
     }
     std::vector<OutputOptions> outputs;
     for (const std::string& stem : make_file_stems(jobs)) {
+      const bool is_command = has_command_model(jobs[outputs.size()].get_problem());
       OutputOptions& output = outputs.emplace_back();
       if (!raw_directory.empty()) output.raw_directory = fs::path(raw_directory) / stem;
       if (!output_directory.empty())
-        output.netcdf_path = fs::path(output_directory) / (stem + ".nc");
+        output.netcdf_path = fs::path(output_directory) / (is_command ? stem + "/" : stem + ".nc");
       for (const LoadedJob& job : jobs) RETURN_IF_ERROR(output.protect_inputs(job));
     }
     return outputs;

@@ -6,6 +6,8 @@
 #include "cli/jobs/temporary_data_sets.h"
 #include "cli/jobs/upload_renewer.h"
 #include "common/input_parts.h"
+#include "cli/jobs/command_state.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -15,11 +17,23 @@ using nlohmann::json;
 // Uploading less than this is cheaper than asking every node for it.
 constexpr int64_t kMinSearchSizeBytes = int64_t{1} << 20;
 
-using ByteSink = std::function<Result<void>(std::span<const std::byte>)>;
+// Uploads one blob to one node.
+struct BlobSink {
+  const ClusterClient& client;
+  const std::string& node_url;
+  Digest digest;
+
+  Result<void> operator()(std::span<const std::byte> bytes) const {
+    return client.upload_blob(node_url, digest, bytes);
+  }
+  Result<void> operator()(const BlobFile& file) const {
+    return client.upload_file(node_url, digest, file.path);
+  }
+};
 
 struct LocalBlob {
   int64_t size_bytes;
-  std::function<Result<void>(const ByteSink&)> send_bytes;
+  std::function<Result<void>(const BlobSink&)> send_bytes;
 };
 
 void add_series_blobs(const LoadedJob& job, const pb::Blob& index,
@@ -29,7 +43,7 @@ void add_series_blobs(const LoadedJob& job, const pb::Blob& index,
     sizes_bytes = job.series.at(index.digest())->part_sizes_bytes;
   sizes_bytes[index.digest()] = index.size_bytes();
   for (const auto& [digest, size_bytes] : sizes_bytes) {
-    const auto send_blob = [&job, digest = digest](const ByteSink& send) -> Result<void> {
+    const auto send_blob = [&job, digest = digest](const BlobSink& send) -> Result<void> {
       const Result<std::string> bytes = job.load_blob(digest);
       RETURN_IF_ERROR(bytes);
       return send(std::as_bytes(std::span(*bytes)));
@@ -47,7 +61,11 @@ std::map<std::string, LocalBlob> list_local_blobs(std::span<const LoadedJob> job
         add_series_blobs(job, input.blob(), blobs);
         continue;
       }
-      const auto send_input = [&job, &input](const ByteSink& send) -> Result<void> {
+      const auto send_input = [&job, &input](const BlobSink& send) -> Result<void> {
+        if (has_command_model(job.get_problem())) {
+          const Result<TemporaryBlob> archive = load_initial_archive(job);
+          return archive ? send(**archive) : archive.error();
+        }
         const auto values = job.load_input(input);
         RETURN_IF_ERROR(values);
         return send(std::as_bytes(std::span(**values)));
@@ -56,7 +74,7 @@ std::map<std::string, LocalBlob> list_local_blobs(std::span<const LoadedJob> job
     }
     if (!job.packed_bundle) continue;
     for (const SizedDigest& blob : job.packed_bundle->get_bundle().blobs) {
-      const auto send_blob = [&job, &blob](const ByteSink& send) -> Result<void> {
+      const auto send_blob = [&job, &blob](const BlobSink& send) -> Result<void> {
         const Result<std::string> bytes = job.packed_bundle->read_blob(blob.digest);
         RETURN_IF_ERROR(bytes);
         return send(std::as_bytes(std::span(*bytes)));
@@ -86,8 +104,7 @@ Result<void> upload_missing_blobs(const ClusterClient& client, const std::string
   }
   for (const auto& [digest, blob] : blobs) {
     if (!missing_digests->contains(digest)) continue;
-    RETURN_IF_ERROR(blob.send_bytes(
-        std::bind_front(&ClusterClient::upload_blob, &client, node_url, *parse_digest(digest))));
+    RETURN_IF_ERROR(blob.send_bytes({client, node_url, *parse_digest(digest)}));
   }
   return {};
 }

@@ -12,6 +12,8 @@
 #include "job/slice_selector.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
+#include "cli/jobs/command_state.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -88,6 +90,10 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
         earlier_job->job, status->value(json::json_pointer("/error/code"), ""), start.error_bound));
   }
   const SavedSlice& slice = (*slices)[*slice_index];
+  if (has_command_model(problem)) {
+    start.archive = slice.certificate.output();
+    return start;
+  }
   Result<std::vector<double>> state =
       run.download_blob(slice.certificate.output(), slice.holder_urls);
   RETURN_IF_ERROR(state);
@@ -115,7 +121,8 @@ Result<Continuation> load_source(const ContinuationSource& source, Connection& c
                                  const std::string& request_id) {
   if (source.kind == Kind::kNone) return Continuation();
   if (source.kind == Kind::kRawFile) return load_raw_file(source);
-  if (source.kind == Kind::kRestartFile) return load_restart_file(source.path);
+  if (source.kind == Kind::kRestartFile)
+    return is_directory(source.path) ? load_slice_directory(source) : load_restart_file(source.path);
   const Result<RemoteRun> run = connection.get_run(source.run_id);
   RETURN_IF_ERROR(run);
   const std::string predecessor_id = source.starts_new_chain ? "" : run->get_id();

@@ -12,6 +12,9 @@ namespace parareal::cli {
 struct Continuation {
   int64_t step_index = 0;
   std::vector<double> state;  // Empty if the job awaits the end of the earlier run.
+  // Replaces `state` for a command model. The file is null if the earlier run has the blob.
+  std::optional<pb::Blob> archive;
+  std::shared_ptr<const BlobFile> archive_file;
   // Absent for a raw file. That of a restart file has no arrays.
   std::optional<LoadedJob> earlier_job;
   std::string predecessor_run_id;  // Empty for a file or a new chain.

@@ -18,6 +18,7 @@
 #include "job/job_json.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/selection/model_id.h"
+#include "cli/jobs/command_job.h"
 
 namespace parareal::cli {
 namespace {
@@ -112,6 +113,9 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
   }
   if (ensemble.perturbations.empty()) return members;
   for (const LoadedJob& member : members) {
+    if (has_command_model(member.get_problem())) {
+      return member.attribute_error({ErrorCode::kInvalidArgument, "[ensemble.perturbation] cannot change the files of a command model; vary a seed in model.variables"});
+    }
     RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
   }
   StatePerturber perturber;
@@ -172,7 +176,11 @@ Result<void> validate_jobs_locally(std::vector<LoadedJob>& jobs) {
     if (jobs[index].submitted_status) return {};
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
-    if (can_validate_locally(copy)) RETURN_IF_ERROR(describe_model(copy));
+    if (can_validate_locally(copy) && has_command_model(copy.get_problem())) {
+      RETURN_IF_ERROR(complete_command_job(copy));
+    } else if (can_validate_locally(copy)) {
+      RETURN_IF_ERROR(describe_model(copy));
+    }
     jobs[index].storage_bytes = estimate_storage_bytes(copy.job);
     jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};

@@ -68,9 +68,17 @@ void inherit_output(const pb::Job& earlier_job, json& document) {
   document["inherits_output"] = true;
 }
 
-void set_start(int64_t step_index, std::vector<double> state, json& document, LoadedJob& job) {
+void set_start(Continuation& start, json& document, LoadedJob& job) {
   document.erase("continue_from");
-  document["first_step"] = step_index;
+  document["first_step"] = start.step_index;
+  if (start.archive) {
+    document["model"]["inputs"][kInitialStateInputName] = {
+        {"shape", json::array({start.archive->size_bytes() / int64_t{sizeof(double)}})},
+        {"sha256", format_hex(start.archive->digest())}};
+    job.initial_archive = start.archive_file;
+    return;
+  }
+  std::vector<double> state = std::move(start.state);
   if (state.empty()) {
     document["awaits_predecessor"] = true;
     document["model"].emplace("inputs", json::object());
@@ -93,9 +101,9 @@ void start_chain(json& document) {
 Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& source,
                          Continuation continuation, json& document, LoadedJob& job) {
   if (!source.path.empty()) job.input_paths.push_back(source.path);
-  const bool has_state = !continuation.state.empty();
+  const bool has_state = !continuation.state.empty() || continuation.archive;
   if (source.kind != Kind::kNone)
-    set_start(continuation.step_index, std::move(continuation.state), document, job);
+    set_start(continuation, document, job);
   if (source.kind == Kind::kNone || source.starts_new_chain) start_chain(document);
   if (!continuation.earlier_job) return {};
 

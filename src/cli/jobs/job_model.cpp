@@ -63,15 +63,10 @@ Result<void> unpack_bundle(const fs::path& cache_directory, const pb::ModelBundl
                     format_hex(digest), format_hex(bundle.digest()));
 }
 
-}  // namespace
-
-void add_model_option(Command& command) {
-  command.add_option("--model", model_option,
-                     "File or directory of the model, for a run that is stored without one");
-}
-
-Result<const PararealModel*> load_job_model(const LoadedJob& job) {
-  if (has_proved_model(job.get_problem())) return &get_built_in_model();
+// `load_model` is a function of worker/loader/model_loader.h.
+template <typename Loader>
+auto unpack_and_load_model(const LoadedJob& job, Loader load_model)
+    -> decltype(load_model({}, {}, {})) {
   const Result<fs::path> cache_directory = get_user_cache_directory();
   RETURN_IF_ERROR(cache_directory);
   const Result<std::shared_ptr<const PackedBundle>> packed = find_local_bundle(job);
@@ -87,7 +82,25 @@ Result<const PararealModel*> load_job_model(const LoadedJob& job) {
     read_blob = (*packed)->get_blob_reader();
   }
   RETURN_IF_ERROR(unpack_bundle(*cache_directory, model.bundle(), read_blob));
-  return load_bundled_model(model, *cache_directory, get_local_isolation());
+  return load_model(model, *cache_directory, get_local_isolation());
+}
+
+}  // namespace
+
+void add_model_option(Command& command) {
+  command.add_option("--model", model_option,
+                     "File or directory of the model, for a run that is stored without one");
+}
+
+Result<const PararealModel*> load_job_model(const LoadedJob& job) {
+  if (has_proved_model(job.get_problem())) return &get_built_in_model();
+  if (has_command_model(job.get_problem()))
+    return make_error(ErrorCode::kInvalidArgument, "this operation needs the arrays of a model, which a job with model.command lacks");
+  return unpack_and_load_model(job, load_bundled_model);
+}
+
+Result<ModelImage> load_job_image(const LoadedJob& job) {
+  return unpack_and_load_model(job, load_model_image);
 }
 
 Result<void> assign_local_cpu_class(LoadedJob& job) {

@@ -3,6 +3,7 @@
 
 #include "cli/jobs/loaded_job.h"
 #include "cli/support/command_line.h"
+#include "host/isolation.h"
 
 namespace parareal::cli {
 
@@ -12,6 +13,8 @@ void add_model_option(Command& command);
 // Unpacks the job's bundle, if it has one, into the user's cache. A plug-in run without one uses
 // --model, or else this host's model of its name. Thread-safe.
 Result<const PararealModel*> load_job_model(const LoadedJob& job);
+// Likewise for a command model.
+Result<ModelImage> load_job_image(const LoadedJob& job);
 
 // Prepares a job that this host will solve: gives it this host's CPU class if its model needs one,
 // and refuses it if it names another.

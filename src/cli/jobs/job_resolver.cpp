@@ -11,6 +11,8 @@
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
+#include "cli/jobs/command_job.h"
+#include "job/command_json.h"
 
 namespace parareal::cli {
 namespace {
@@ -71,6 +73,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
 
   const std::optional<LoadedJob>& earlier_job = continuation->earlier_job;
   if (earlier_job) document["model"].emplace("name", earlier_job->get_problem().model().name());
+  RETURN_IF_ERROR(read_command_keys(document, earlier_job, path.parent_path(), job));
   ModelRules& rules = get_rules(document["model"]);
   RETURN_IF_ERROR(
       rules.read_inputs(*source, earlier_job, path.parent_path(), inputs_, document, job));
@@ -99,6 +102,8 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
 }
 
 ModelRules& JobResolver::get_rules(const json& model_table) {
+  static const std::unique_ptr<ModelRules> kCommandRules = make_command_rules();
+  if (is_command_table(model_table)) return *kCommandRules;
   const json name = model_table.value("name", json());
   std::unique_ptr<ModelRules>& rules = rules_[name];
   if (!rules) rules = make_model_rules(name);

@@ -18,7 +18,7 @@ namespace parareal::cli {
 namespace {
 
 Result<void> store_input(const pb::ModelInput& input, LoadedJob& job) {
-  if (input.is_series()) return {};
+  if (input.is_series() || has_command_model(job.get_problem())) return {};
   const auto values = job.load_input(input);
   RETURN_IF_ERROR(values);
   job.arrays.emplace(input.blob().digest(), *values);

@@ -20,6 +20,7 @@
 
 namespace parareal {
 class PackedBundle;
+struct BlobFile;
 }
 
 namespace parareal::cli {
@@ -57,6 +58,8 @@ struct LoadedJob {
   // Of the nodes with allow_job_code, unless all have it.
   std::vector<std::string> validating_urls{};
   SeriesSources series{};
+  // A command model's input initial_state, unless `part_source` has it. It is never in `arrays`.
+  std::shared_ptr<const BlobFile> initial_archive{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;

@@ -3,6 +3,8 @@
 #include "cli/support/parallel.h"
 #include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
+#include "cli/results/command_run.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -139,6 +141,8 @@ Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read
   RETURN_IF_ERROR(chain);
   output_options.steps.released_steps = list_released_steps(*chain);
   SavedResult& last = chain->results.back();
+  if (has_command_model(last.get_job().get_problem()))
+    return fetch_command_result(chain->results, output_options);
   const Result<ModelDescription> model =
       output_options.needs_model() ? last.load_model_description() : ModelDescription{};
   RETURN_IF_ERROR(model);

@@ -17,6 +17,7 @@
 #include "scheme/problem/state_algebra.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_description.h"
+#include "cli/results/command_solve.h"
 
 namespace parareal::cli {
 namespace {
@@ -193,10 +194,20 @@ Result<nlohmann::json> solve_job_locally(
 }  // namespace
 
 Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
+  if (has_command_model(job.get_problem())) {
+    std::vector<pb::Certificate> certificates;
+    return solve_command_job(job, options, certificates);
+  }
   return solve_job_locally(job, options, /*is_in_process=*/false, write_serial_result);
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
+  if (has_command_model(job.get_problem())) {
+    InProcessRun run;
+    Result<nlohmann::json> summary = solve_command_job(job, options, run.certificates);
+    if (summary) summary->update(format_in_process_run(job, run));
+    return summary;
+  }
   return solve_job_locally(job, options, /*is_in_process=*/true, write_in_process_result);
 }
 

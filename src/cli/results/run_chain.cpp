@@ -6,6 +6,7 @@
 #include "job/job_conditions.h"
 #include "job/output_json.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -179,6 +180,8 @@ Result<RunChain> open_run_chain(const RemoteRun& run, const ChainOptions& chain_
   const StepSelection& steps = output_options.steps;
   auto results = open_results(run, chain_options, read_options, steps.step_index);
   RETURN_IF_ERROR(results);
+  if (has_command_model(results->back().get_job().get_problem()))
+    return RunChain{*std::move(results), {}, ""};
   std::string unverified_label = format_unverified_label(*results);
   if (!unverified_label.empty() && !output_options.netcdf_path.empty() &&
       !read_options.allows_unverified) {

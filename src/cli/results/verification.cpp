@@ -14,6 +14,8 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/state_variables.h"
+#include "cli/results/command_run.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -219,6 +221,7 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
                         {"error_bound", 0.0}};
   // A queued run has no slices, and no initial state, which `create` may require.
   if (slice_count == 0) return report;
+  if (has_command_model(problem)) return verify_command_result(result, options, report);
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
   Result<std::vector<double>> initial_state = load_initial_state(result, options);

@@ -1,0 +1,79 @@
+#include "cli/results/command_solve.h"
+
+#include "cli/jobs/command_job.h"
+#include "cli/jobs/job_model.h"
+#include "cli/support/interrupt.h"
+#include "job/bundle_json.h"
+#include "result/command_result.h"
+
+namespace parareal::cli {
+
+Result<CommandSolver> create_command_solver(LoadedJob job) {
+  RETURN_IF_ERROR(assign_local_cpu_class(job));
+  const Result<ModelImage> image = load_job_image(job);
+  RETURN_IF_ERROR(image);
+  return CommandSolver(*image, job.get_problem(), check_interrupt);
+}
+
+Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,
+                                        int slice_index, int64_t end_step_index,
+                                        const BlobFile& start_state) {
+  StepRange steps = get_step_range(problem, slice_index);
+  steps.step_count = end_step_index - steps.first_step_index;
+  std::optional<BlobFile> outputs;
+  const Result<TemporaryBlob> state =
+      create_temporary_blob([&](const std::filesystem::path& path) -> Result<BlobFile> {
+        const Result<SliceArchives> archives =
+            solver.solve(steps, start_state, path, path.parent_path() / kOutputsDirectoryName);
+        RETURN_IF_ERROR(archives);
+        outputs = archives->outputs;
+        return archives->state;
+      });
+  RETURN_IF_ERROR(state);
+  pb::Certificate certificate;
+  certificate.set_slice_index(slice_index);
+  *certificate.mutable_start_state() = describe_blob_file(start_state);
+  *certificate.mutable_output() = describe_blob_file(**state);
+  if (outputs) *certificate.mutable_diagnostics() = describe_blob_file(*outputs);
+  certificate.set_predecessor_output_digest(start_state.digest);
+  certificate.set_work(static_cast<double>(steps.step_count));
+  certificate.set_fine_solve_count(1);
+  return SolvedSlice{certificate, *state, outputs};
+}
+
+Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& options,
+                                         std::vector<pb::Certificate>& certificates) {
+  if (const Result<void> assigned = assign_local_cpu_class(job); !assigned)
+    return job.attribute_error(assigned.error());
+  RETURN_IF_ERROR(complete_command_job(job));
+  const pb::Problem& problem = job.get_problem();
+  std::vector<CommandSlice> slices(problem.slice_count());
+  for (int index = 0; index < problem.slice_count(); ++index) slices[index] = {&job.job, index};
+  const Result<std::unique_ptr<CommandOutput>> output = CommandOutput::create(options, slices);
+  RETURN_IF_ERROR(output);
+  const Result<CommandSolver> solver = create_command_solver(job);
+  RETURN_IF_ERROR(solver);
+  Result<TemporaryBlob> state = load_initial_archive(job);
+  RETURN_IF_ERROR(state);
+
+  std::span<const SelectedSlice> selection = (*output)->get_selection();
+  for (int index = 0; !selection.empty(); ++index) {
+    const bool is_selected = selection.front().source_index == index;
+    const Result<SolvedSlice> slice = solve_command_slice(
+        *solver, problem, index,
+        is_selected ? selection.front().end_step_index : get_end_step_index(problem, index), **state);
+    if (!slice) return job.attribute_error(slice.error());
+    certificates.push_back(slice->certificate);
+    state = slice->state;
+    if (!is_selected) continue;
+    RETURN_IF_ERROR((*output)->write_slice(selection.front(), slice->certificate, slice->state.get(),
+                                           slice->outputs ? &*slice->outputs : nullptr));
+    selection = selection.subspan(1);
+  }
+  Result<nlohmann::json> summary = (*output)->finish(
+      format_run_description(job.job, "", certificates, /*is_partial=*/false), "");
+  if (summary) summary->update(format_bundle_status(problem.model().bundle()));
+  return summary;
+}
+
+}  // namespace parareal::cli

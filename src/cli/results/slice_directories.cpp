@@ -1,0 +1,117 @@
+#include "cli/results/slice_directories.h"
+
+#include <nlohmann/json.hpp>
+
+#include "command/archive.h"
+#include "common/atomic_file.h"
+#include "result/command_result.h"
+
+namespace parareal::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kPartialLabelFileName = "PARTIAL";
+constexpr size_t kMaxDescriptionSizeBytes = size_t{16} << 20;
+
+std::vector<fs::path> list_entries(const fs::path& directory) {
+  return {fs::directory_iterator(directory), fs::directory_iterator()};
+}
+
+Result<void> check_entries(const fs::path& path, const std::set<std::string>& slice_names,
+                           bool is_exclusive) {
+  for (const fs::path& entry : list_entries(path)) {
+    const std::string name = entry.filename();
+    const bool is_slice = fs::exists(entry / kSliceDescriptionName);
+    if (slice_names.contains(name) ? is_slice : !is_slice || !is_exclusive || !name.starts_with("slice_")) continue;
+    return make_error(ErrorCode::kConflict,
+                      "{} holds {}, which is not part of this result; expected a directory without "
+                      "the slices of a longer run",
+                      path.string(), name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SliceDirectories>> SliceDirectories::create(
+    const fs::path& path, const std::set<std::string>& slice_names, bool is_exclusive) {
+  fs::path destination = fs::weakly_canonical(fs::absolute(path));
+  if (!destination.has_filename()) destination = destination.parent_path();
+  // A new directory appears with one rename. An existing one may be a mount point.
+  const bool is_new = !fs::exists(destination);
+  if (!is_new) RETURN_IF_ERROR(check_entries(destination, slice_names, is_exclusive));
+  const fs::path staging_path =
+      add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
+  RETURN_IF_ERROR(create_directories_durably(staging_path));
+  return std::unique_ptr<SliceDirectories>(
+      new SliceDirectories(destination, staging_path, is_exclusive));
+}
+
+SliceDirectories::~SliceDirectories() {
+  std::error_code ignored_error;
+  fs::remove_all(staging_path_, ignored_error);
+}
+
+Result<void> SliceDirectories::write_slice(const std::string& name,
+                                           const nlohmann::json& description, const BlobFile* state,
+                                           const BlobFile* outputs) const {
+  const fs::path directory = staging_path_ / name;
+  fs::create_directory(directory);
+  if (state != nullptr) RETURN_IF_ERROR(unpack_archive(*state, directory / kStateDirectoryName));
+  if (outputs != nullptr)
+    RETURN_IF_ERROR(unpack_archive(*outputs, directory / kOutputsDirectoryName));
+  for (const fs::path& path : fs::recursive_directory_iterator(directory))
+    RETURN_IF_ERROR(sync_path(path));
+  return replace_file(directory / kSliceDescriptionName, description.dump(2) + '\n');
+}
+
+Result<void> SliceDirectories::commit(const nlohmann::json& run_description,
+                                      const std::string& partial_label) {
+  const std::vector<fs::path> staged_slices = list_entries(staging_path_);
+  const bool is_new = !fs::exists(path_);
+  const fs::path& directory = is_new ? staging_path_ : path_;
+  const fs::path label_path = directory / kPartialLabelFileName;
+  // The label also covers the time in which the directory holds both old and new slices.
+  if (!partial_label.empty() || (!is_new && is_exclusive_))
+    RETURN_IF_ERROR(replace_file(label_path, partial_label));
+  if (!is_new) {
+    for (const fs::path& slice : staged_slices) RETURN_IF_ERROR(commit_slice(slice));
+  }
+  if (!run_description.is_null())
+    RETURN_IF_ERROR(replace_file(directory / kRunDescriptionName, run_description.dump(2) + '\n'));
+  RETURN_IF_ERROR(sync_path(directory));
+  if (is_new) {
+    fs::rename(staging_path_, path_);
+    return sync_path(path_.parent_path());
+  }
+  if (partial_label.empty() && is_exclusive_) fs::remove(label_path);
+  return sync_path(path_);
+}
+
+// The same slice keeps a state that this result lacks: the cluster may have released it.
+Result<void> SliceDirectories::commit_slice(const fs::path& staged_path) const {
+  const fs::path target = path_ / staged_path.filename();
+  const Result<std::string> description =
+      read_file(staged_path / kSliceDescriptionName, kMaxDescriptionSizeBytes);
+  RETURN_IF_ERROR(description);
+  const Result<std::string> old_description =
+      read_file(target / kSliceDescriptionName, kMaxDescriptionSizeBytes);
+  if (!old_description) {
+    fs::rename(staged_path, target);
+    return {};
+  }
+  for (const char* name : {kStateDirectoryName, kOutputsDirectoryName, kSliceDescriptionName}) {
+    if (*description != *old_description || fs::exists(staged_path / name))
+      replace_entry(staged_path / name, target / name);
+  }
+  return sync_path(target);
+}
+
+// Removes `target` if there is no `source`.
+void SliceDirectories::replace_entry(const fs::path& source, const fs::path& target) const {
+  if (fs::is_directory(target)) fs::rename(target, add_temporary_suffix(staging_path_ / "old"));
+  if (fs::exists(source)) fs::rename(source, target);
+}
+
+}  // namespace parareal::cli

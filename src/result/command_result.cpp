@@ -1,0 +1,46 @@
+#include "result/command_result.h"
+
+#include "job/bundle_json.h"
+#include "job/certificate_json.h"
+#include "job/job_json.h"
+#include "scheme/problem/problem.h"
+
+namespace parareal {
+
+using nlohmann::json;
+
+std::string format_slice_directory_name(int slice_index) {
+  return fmt::format("slice_{:05}", slice_index);
+}
+
+json format_slice_description(const pb::Job& job, int64_t end_step_index,
+                              const pb::Certificate& certificate) {
+  const json document = format_job(job);
+  json keys{{kModelBundleKey, format_model_bundle(job.problem().model().bundle().digest(), "")}};
+  for (const char* key : {"model", "slots_per_solve", "step_multiple", "cpu_class"}) {
+    if (document.contains(key)) keys[key] = document.at(key);
+  }
+  keys["model"].erase("inputs");
+  json description{{"step", end_step_index},
+                   {"sha256", format_hex(certificate.output().digest())},
+                   {"state_description", format_hex(job.state_description().SerializeAsString())},
+                   {"job", keys}};
+  if (certificate.has_diagnostics())
+    description["outputs_sha256"] = format_hex(certificate.diagnostics().digest());
+  return description;
+}
+
+json format_run_description(const pb::Job& job, const std::string& run_id,
+                            std::span<const pb::Certificate> certificates, bool is_partial) {
+  json description{{"partial", is_partial},
+                   {"job", format_job(job)},
+                   {"problem_sha256", format_hex(compute_problem_digest(job.problem()))},
+                   {"slices", json::array()}};
+  if (!run_id.empty()) description["run_id"] = run_id;
+  description.update(format_bundle_status(job.problem().model().bundle()));
+  for (const pb::Certificate& certificate : certificates)
+    description["slices"].push_back(format_certificate(certificate));
+  return description;
+}
+
+}  // namespace parareal

@@ -1,0 +1,32 @@
+// The files in which a client or a delivery writes the result of a command model.
+// docs/command-models.md describes them.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+
+#include "protocol/job.pb.h"
+
+namespace parareal {
+
+// In the directory of a slice.
+inline constexpr const char* kStateDirectoryName = "state";
+inline constexpr const char* kOutputsDirectoryName = "outputs";
+inline constexpr const char* kSliceDescriptionName = "slice.json";
+// Beside the directories of the slices.
+inline constexpr const char* kRunDescriptionName = "run.json";
+
+std::string format_slice_directory_name(int slice_index);
+
+// Has what a continuation needs, and depends only on the problem and on `certificate`, whose
+// output is the state at `end_step_index`.
+nlohmann::json format_slice_description(const pb::Job& job, int64_t end_step_index,
+                                        const pb::Certificate& certificate);
+
+// `run_id` is empty for a local solve.
+nlohmann::json format_run_description(const pb::Job& job, const std::string& run_id,
+                                      std::span<const pb::Certificate> certificates,
+                                      bool is_partial);
+
+}  // namespace parareal
