@@ -13,9 +13,7 @@ from typing import Any
 
 from parareal.errors import RefusedError
 
-_PATH_KEY_PATTERN = re.compile(
-    r"(ensemble\.values\.)?((continue_from|model\.inputs\..+)\.path|model\.source)"
-)
+_PATH_KEY_PATTERN = r"(ensemble\.values\.)?((continue_from|model\.inputs\..+)\.path|model\.source)"
 
 
 def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
@@ -50,7 +48,7 @@ def needs_executable(job: Mapping[str, Any]) -> bool:
     """Whether the job refers to files, an earlier run or the local time, or is an ensemble."""
     model = job.get("model")
     has_files = isinstance(model, dict) and (
-        "inputs" in model or "region" in model or isinstance(model.get("source"), str)
+        "inputs" in model or "region" in model or isinstance(model.get("source"), str) or _has_command_directory(model)
     )
     is_deadline_unresolved = "T" not in str(job.get("deadline", "T"))  # Such as "8h".
     return has_files or is_deadline_unresolved or "continue_from" in job or "ensemble" in job
@@ -66,8 +64,10 @@ def names_plugin(job: Mapping[str, Any]) -> bool:
 
 def format_job_file(job: dict[str, Any]) -> str:
     """Returns TOML that means the same in any directory."""
+    is_command = _has_command_directory(job.get("model"))
+    pattern = _PATH_KEY_PATTERN + (r"|(ensemble\.values\.)?model\.directory" if is_command else "")
     return "".join(
-        f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key))}\n"
+        f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key, pattern))}\n"
         for key, value in job.items()
     )
 
@@ -84,12 +84,22 @@ def open_job_file(job: Mapping[str, object] | str | os.PathLike[str]) -> Iterato
         yield path
 
 
-def _resolve_paths(value: object, dotted_key: str) -> object:
+def _has_command_directory(model: object) -> bool:
+    """A plug-in may have a parameter named `directory`, but no array of strings."""
+    if not isinstance(model, dict):
+        return False
+    command = model.get("command")
+    if isinstance(command, list) and any(isinstance(word, str) for word in command):
+        return "directory" in model
+    return "directory" in model and "name" not in model and "source" not in model
+
+
+def _resolve_paths(value: object, dotted_key: str, key_pattern: str) -> object:
     if isinstance(value, dict):
-        return {key: _resolve_paths(item, f"{dotted_key}.{key}") for key, item in value.items()}
+        return {key: _resolve_paths(item, f"{dotted_key}.{key}", key_pattern) for key, item in value.items()}
     if isinstance(value, list):
-        return [_resolve_paths(item, dotted_key) for item in value]
-    if isinstance(value, str) and _PATH_KEY_PATTERN.fullmatch(dotted_key):
+        return [_resolve_paths(item, dotted_key, key_pattern) for item in value]
+    if isinstance(value, str) and re.fullmatch(key_pattern, dotted_key):
         return os.path.join(os.getcwd(), value)
     return value
 

@@ -131,6 +131,8 @@ class Run:
         Raises:
             RefusedError: If keep_every_slices has released the state.
         """
+        if self._has_command_model():
+            raise ValueError("a command model's state is files; expected an array: use fetch_files")
         content = self._transport.download_blob(
             f"{self._target}/blobs/{accepted_slice.sha256}",
             accepted_slice.sha256,
@@ -193,6 +195,31 @@ class Run:
         }
         self._executable.run_command("fetch", self.run_id, options)
         return output_path
+
+    def fetch_files(
+        self,
+        directory: str | os.PathLike[str],
+        *,
+        step: int | None = None,
+        every: int | None = None,
+        partial: bool = False,
+        chain: bool = False,
+    ) -> Path:
+        """Writes a command model's own files, as `slice_00000/state/` and `slice_00000/outputs/`.
+
+        Args:
+            directory: Where to write the slices and `run.json`.
+            step: Only the files of the launch that ends at this step.
+            every: Only the states at multiples of this many steps and the last, and all outputs.
+            partial: Permits a run that is not complete. The directory is then labelled as partial.
+            chain: Joins the run with all runs that it continues.
+        """
+        if not self._has_command_model():
+            raise ValueError("the run's job has no model.command; use fetch_netcdf")
+        path = Path(directory).absolute()
+        options = {"output": path, "step": step, "every": every, "partial": partial, "chain": chain}
+        self._executable.run_command("fetch", self.run_id, options)
+        return path
 
     def fetch_restart(
         self,
@@ -309,6 +336,9 @@ class Run:
             check_problem(details, self._problem_sha256)
             self._cached_details = details
         return self._cached_details
+
+    def _has_command_model(self) -> bool:
+        return bool(self._details["model_version"] == "command" and not self._details["state_shape"])
 
     def _download_input(self, sha256: str) -> bytes:
         holder_names = self._details.get("record_holders", ())

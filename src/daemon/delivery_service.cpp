@@ -163,13 +163,26 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
                attempt = entry.attempt, thread_end = std::move(thread_end)]() mutable {
     thread_end.set_value_at_thread_exit();
     std::ignore = nice(kBulkNiceIncrement);
-    const auto read_array = [&](const pb::Blob& blob) -> Result<std::vector<double>> {
+    const auto record_activity = [&]() -> Result<void> {
       if (attempt->is_cancelled) return Error{ErrorCode::kUnavailable, "the attempt was cancelled"};
       attempt->activity_time = Clock::now();
+      return {};
+    };
+    const auto read_array = [&](const pb::Blob& blob) -> Result<std::vector<double>> {
+      RETURN_IF_ERROR(record_activity());
       return backend->read_array(run.run_id(), blob);
     };
+    const auto open_blob = [&](const pb::Blob& blob) -> Result<StreamReader> {
+      const Result<api::BlobContent> content = backend->open_blob(run.run_id(), blob);
+      RETURN_IF_ERROR(content);
+      return StreamReader([&, content, digest = blob.digest()](std::span<std::byte> bytes) -> Result<void> {
+        RETURN_IF_ERROR(record_activity());
+        if (content->read_next(bytes)) return {};
+        return make_error(ErrorCode::kDataLoss, "cannot read the blob sha256={}", format_hex(digest));
+      });
+    };
     backend->post_handler(std::bind_front(&DeliveryService::finish_attempt, this, run,
-                                          delivery->publish_slices(run, read_array)));
+                                          delivery->publish_slices(run, read_array, open_blob)));
   }).detach();
 }
 

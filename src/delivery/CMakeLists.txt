@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED)  # Only its headers; see curl_library.h.
-parareal_add_component(delivery DEPENDS parareal_result ${CMAKE_DL_LIBS})
+parareal_add_component(delivery DEPENDS parareal_result parareal_command ${CMAKE_DL_LIBS})
 target_include_directories(parareal_delivery SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})

@@ -32,13 +32,17 @@ std::string encode_md5(std::string_view content) {
   return {text.begin(), text.begin() + length};
 }
 
+// Returns the text after the first `start_tag`, or the empty string.
+std::string extract_element(std::string_view body, std::string_view start_tag) {
+  const size_t start = body.find(start_tag);
+  if (start == std::string_view::npos) return "";
+  body.remove_prefix(start + start_tag.size());
+  return std::string(body.substr(0, body.find('<')));
+}
+
 // The rest of an error's body may quote the access key and the signature.
 std::string extract_error_code(std::string_view body) {
-  constexpr std::string_view kStartTag = "<Code>";
-  const size_t start = body.find(kStartTag);
-  if (start == std::string_view::npos) return "";
-  body.remove_prefix(start + kStartTag.size());
-  const std::string code(body.substr(0, body.find('<')));
+  const std::string code = extract_element(body, "<Code>");
   return is_portable_name(code) ? " " + code : "";
 }
 
@@ -54,6 +58,18 @@ class BucketStore final : public ObjectStore {
   Result<void> write_object(const std::string& key, std::string_view content) override {
     RETURN_IF_ERROR(send_request("PUT", key, content));
     return {};
+  }
+
+  Result<void> write_stream(const std::string& key, int64_t size_bytes,
+                            const StreamReader& read_bytes) override {
+    if (size_bytes <= kStreamPartSizeBytes)
+      return read_parts(size_bytes, read_bytes, std::bind_front(&BucketStore::write_object, this, key));
+    const Result<Response> upload = send_request("POST", key, "", "", "?uploads=");
+    RETURN_IF_ERROR(upload);
+    const std::string id_parameter = "uploadId=" + escape_text(extract_element(upload->body, "<UploadId>"));
+    Result<void> outcome = upload_parts(key, id_parameter, size_bytes, read_bytes);
+    if (!outcome) std::ignore = send_request("DELETE", key, "", "", "?" + id_parameter);
+    return outcome;
   }
 
   Result<std::string> replace_object(const std::string& key, std::string_view content,
@@ -112,12 +128,38 @@ class BucketStore final : public ObjectStore {
     idle_handles_.push_back(std::move(handle));
   }
 
-  // libcurl 7.88 signs the path as it is given, so it must have the canonical form.
-  std::string format_request_url(CURL* handle, const std::string& key) const {
+  std::string escape_text(const std::string& text) const {
     const std::unique_ptr<char, decltype(&curl_free)> escaped(
-        curl_.easy_escape(handle, key.c_str(), static_cast<int>(key.size())), curl_.free);
-    return fmt::format("{}/{}/{}", config_.endpoint, config_.bucket,
-                       boost::replace_all_copy(std::string(escaped.get()), "%2F", "/"));
+        curl_.easy_escape(nullptr, text.c_str(), static_cast<int>(text.size())), curl_.free);
+    return escaped.get();
+  }
+
+  // libcurl 7.88 signs the path and the query as they are given, so both must be canonical.
+  std::string format_request_url(const std::string& key, const std::string& query) const {
+    return fmt::format("{}/{}/{}{}", config_.endpoint, config_.bucket,
+                       boost::replace_all_copy(escape_text(key), "%2F", "/"), query);
+  }
+
+  Result<void> upload_parts(const std::string& key, const std::string& id_parameter,
+                            int64_t size_bytes, const StreamReader& read_bytes) {
+    std::string parts;
+    int part_count = 0;
+    RETURN_IF_ERROR(read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
+      const Result<Response> response = send_request(
+          "PUT", key, part, "", fmt::format("?partNumber={}&{}", ++part_count, id_parameter));
+      RETURN_IF_ERROR(response);
+      parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part_count,
+                           response->etag);
+      return {};
+    }));
+    const Result<Response> response = send_request(
+        "POST", key, "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>", "",
+        "?" + id_parameter);
+    RETURN_IF_ERROR(response);
+    // A failure can follow the status 200.
+    if (response->body.find("<CompleteMultipartUploadResult") != std::string::npos) return {};
+    return make_error(ErrorCode::kUnavailable, "cannot complete the upload of {}:{}", get_url(key),
+                      extract_error_code(response->body));
   }
 
   HeaderList make_headers(bool is_upload, std::string_view content,
@@ -153,16 +195,16 @@ class BucketStore final : public ObjectStore {
       curl_.easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
   }
 
-  // The response has the status 200 or, unless the method is PUT, 404.
+  // The response has the status 200 or, unless the method is PUT or POST, 404.
   Result<Response> send_request(const std::string& method, const std::string& key,
-                                std::string_view content = "", const std::string& condition = "") {
-    const bool is_upload = method == "PUT";
+                                std::string_view content = "", const std::string& condition = "", const std::string& query = "") {
+    const bool is_upload = method == "PUT" || method == "POST";
     const HeaderList headers = make_headers(is_upload, content, condition);
     Handle owned_handle = take_handle();
     CURL* handle = owned_handle.get();
     Response response;
     set_connection_options(handle);
-    curl_.easy_setopt(handle, CURLOPT_URL, format_request_url(handle, key).c_str());
+    curl_.easy_setopt(handle, CURLOPT_URL, format_request_url(key, query).c_str());
     curl_.easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
     curl_.easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method.c_str());
     if (method == "HEAD") curl_.easy_setopt(handle, CURLOPT_NOBODY, 1L);
@@ -184,7 +226,7 @@ class BucketStore final : public ObjectStore {
     if (code != CURLE_OK)
       return make_error(ErrorCode::kUnavailable, "{}: {}", request, curl_.easy_strerror(code));
     const long status = response.status_code;
-    if (status == 200 && response.etag.empty())
+    if (status == 200 && method != "POST" && response.etag.empty())
       return make_error(ErrorCode::kUnavailable, "{}: the response has no ETag", request);
     if (status == 200 || (status == 404 && !is_upload)) return response;
     const std::string error_code = extract_error_code(response.body);

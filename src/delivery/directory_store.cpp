@@ -1,4 +1,5 @@
 // An ObjectStore on a POSIX file system. It takes no lock, which a paused writer would keep.
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,14 +23,26 @@ class DirectoryStore final : public ObjectStore {
   std::string get_url(const std::string& key) const override { return root_ / key; }
 
   Result<void> write_object(const std::string& key, std::string_view content) override {
-    return write_file(key, content, [](const fs::path&) { return Result<void>(); });
+    return write_file(key, std::bind_front(write_content, content));
+  }
+
+  Result<void> write_stream(const std::string& key, int64_t size_bytes,
+                            const StreamReader& read_bytes) override {
+    return write_file(key, [&](const fs::path& path) -> Result<void> {
+      const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
+      RETURN_IF_ERROR(file);
+      return read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
+        if (write_exactly(file->get(), std::as_bytes(std::span(part)))) return {};
+        return make_errno_error("write", path);
+      });
+    });
   }
 
   // A writer creates its temporary file, removes those of the others, compares and renames. Of two
   // concurrent writers, one therefore either sees the other's content or has lost its file.
   Result<std::string> replace_object(const std::string& key, std::string_view content,
                                      const std::string& expected_version) override {
-    RETURN_IF_ERROR(write_file(key, content, [&](const fs::path& temporary_path) -> Result<void> {
+    RETURN_IF_ERROR(write_file(key, std::bind_front(write_content, content), [&](const fs::path& temporary_path) -> Result<void> {
       RETURN_IF_ERROR(remove_other_uploads(temporary_path));
       const Result<std::string> version = read_version(key);
       RETURN_IF_ERROR(version);
@@ -101,15 +114,20 @@ class DirectoryStore final : public ObjectStore {
                       error.message());
   }
 
+  static Result<void> write_content(std::string_view content, const fs::path& path) {
+    return write_new_file(path, std::as_bytes(std::span(content)), 0666);
+  }
+
+  // Both functions get the path of the temporary file.
   Result<void> write_file(
-      const std::string& key, std::string_view content,
-      const std::function<Result<void>(const fs::path&)>& check_condition) const {
+      const std::string& key, const std::function<Result<void>(const fs::path&)>& create_file,
+      const std::function<Result<void>(const fs::path&)>& check_condition = nullptr) const {
     RETURN_IF_ERROR(create_parent_directories(key));
     const fs::path path = root_ / key;
     const fs::path temporary_path = add_temporary_suffix(path.parent_path() / kUploadPrefix);
-    Result<void> outcome = write_new_file(temporary_path, std::as_bytes(std::span(content)), 0666);
+    Result<void> outcome = create_file(temporary_path);
     if (outcome) outcome = sync_path(temporary_path);
-    if (outcome) outcome = check_condition(temporary_path);
+    if (outcome && check_condition) outcome = check_condition(temporary_path);
     if (outcome && std::rename(temporary_path.c_str(), path.c_str()) != 0)
       outcome = make_errno_error("rename to", path);
     if (outcome) return sync_path(path.parent_path());

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "delivery/store_config.h"
 
@@ -11,6 +13,9 @@ namespace parareal {
 
 // Set to end the requests in progress.
 using StopFlag = std::shared_ptr<std::atomic<bool>>;
+
+// Fills its argument with the next bytes.
+using StreamReader = std::function<Result<void>(std::span<std::byte>)>;
 
 // Keys are relative paths without "." or "..". Every function blocks and is thread-safe. An object
 // is durable once any function has reported that it exists.
@@ -23,6 +28,9 @@ class ObjectStore {
 
   // Only for a key whose writers all have the same content.
   virtual Result<void> write_object(const std::string& key, std::string_view content) = 0;
+  // As write_object, with at most 16 MiB in memory. No object appears if a read fails.
+  virtual Result<void> write_stream(const std::string& key, int64_t size_bytes,
+                                    const StreamReader& read_bytes) = 0;
   // Compare-and-swap, however long the caller is paused. Returns the new version. Fails with
   // kConflict unless the object has `expected_version`, and possibly during a concurrent write.
   virtual Result<std::string> replace_object(const std::string& key, std::string_view content,
@@ -36,6 +44,12 @@ class ObjectStore {
 
  protected:
   static constexpr size_t kMaxSmallObjectSizeBytes = size_t{64} << 10;
+  static constexpr int64_t kStreamPartSizeBytes = int64_t{16} << 20;
+
+  // Passes consecutive parts of the stream to `write_part`: at least one, and each but the last of
+  // kStreamPartSizeBytes.
+  static Result<void> read_parts(int64_t size_bytes, const StreamReader& read_bytes,
+                                 const std::function<Result<void>(std::string_view)>& write_part);
 };
 
 std::string compute_md5(std::string_view content);

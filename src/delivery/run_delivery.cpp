@@ -4,9 +4,13 @@
 
 #include "job/delivery_target.h"
 #include "result/job_result.h"
+#include "result/command_result.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
+
+constexpr const char* kClaimName = "/.parareal";
 
 // Another cluster gives the same ID to a run with the same request ID.
 std::string format_claim(const pb::RunStatus& run) {
@@ -22,7 +26,7 @@ RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus
     : store_(std::move(store)),
       run_id_(run.run_id()),
       job_(run.job()),
-      key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_)),
+      key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_, has_command_model(job_.problem()))),
       claim_(format_claim(run)),
       keeps_partial_mean_(keeps_partial_mean) {}
 
@@ -30,8 +34,25 @@ bool RunDelivery::has_definition(const pb::RunStatus& run) const {
   return format_claim(run) == claim_;
 }
 
-Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array) {
+Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array, const BlobOpener& open_blob) {
   if (run.slices().empty()) return {};
+  const Result<int64_t> size_bytes = has_command_model(job_.problem())
+                                         ? publish_files(run, open_blob)
+                                         : publish_data_sets(run, read_array);
+  RETURN_IF_ERROR(size_bytes);
+  progress_.set_url(store_->get_url(key_));
+  progress_.set_slice_count(run.slices_size());
+  progress_.set_size_bytes(*size_bytes);
+  return {};
+}
+
+Result<int64_t> RunDelivery::publish_files(const pb::RunStatus& run, const BlobOpener& open_blob) {
+  RETURN_IF_ERROR(claim_keys(
+      {fmt::format("{}/{}/{}", key_, format_slice_directory_name(0), kSliceDescriptionName)}));
+  return command_delivery_.publish_slices(run, open_blob);
+}
+
+Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array) {
   RETURN_IF_ERROR(claim_data_sets());
   std::vector<pb::Certificate> certificates(run.slices_size());
   std::ranges::transform(run.slices(), certificates.begin(), &pb::SavedSlice::certificate);
@@ -45,14 +66,11 @@ Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayRe
     RETURN_IF_ERROR(outcome);
     size_bytes += delivery.data_set->get_size_bytes();
   }
-  progress_.set_url(store_->get_url(key_));
-  progress_.set_slice_count(run.slices_size());
-  progress_.set_size_bytes(size_bytes);
-  return {};
+  return size_bytes;
 }
 
-Result<void> RunDelivery::claim_data_sets() {
-  const std::string claim_key = key_ + "/.parareal";
+Result<bool> RunDelivery::claim_keys(const std::vector<std::string>& marker_keys) {
+  const std::string claim_key = key_ + kClaimName;
   const Result<std::optional<std::string>> stored_claim = store_->read_small_object(claim_key);
   RETURN_IF_ERROR(stored_claim);
   const bool is_claimed = stored_claim->has_value();
@@ -62,26 +80,33 @@ Result<void> RunDelivery::claim_data_sets() {
                       "submit the job with a new request ID",
                       store_->get_url(key_));
   }
-  if (is_claimed && !series_.empty()) return {};
+  if (is_claimed) return true;
   series_.clear();
+  for (const std::string& key : marker_keys) {
+    const Result<std::string> version = store_->read_version(key);
+    RETURN_IF_ERROR(version);
+    if (version->empty()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has a data set, but {} is absent; move that data set",
+                      store_->get_url(key.substr(0, key.rfind('/'))), store_->get_url(claim_key));
+  }
+  RETURN_IF_ERROR(store_->replace_object(claim_key, claim_, ""));
+  return false;
+}
+
+Result<void> RunDelivery::claim_data_sets() {
   const std::vector<ResultSeries> series_list = list_default_series(job_.problem());
   const std::array<std::string, 2> keys{key_, get_second_path(key_)};
-  if (!is_claimed) {
-    for (const std::string& key : std::span(keys).first(series_list.size())) {
-      const Result<std::string> version = store_->read_version(key + "/.zgroup");
-      RETURN_IF_ERROR(version);
-      if (version->empty()) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} has a data set, but {} is absent; move that data set",
-                        store_->get_url(key), store_->get_url(claim_key));
-    }
-    RETURN_IF_ERROR(store_->replace_object(claim_key, claim_, ""));
-  }
-  RETURN_IF_ERROR(check_conditional_writes(claim_key));
+  std::vector<std::string> marker_keys{keys[0] + "/.zgroup", keys[1] + "/.zgroup"};
+  marker_keys.resize(series_list.size());
+  const Result<bool> is_claimed = claim_keys(marker_keys);
+  RETURN_IF_ERROR(is_claimed);
+  if (!series_.empty()) return {};
+  RETURN_IF_ERROR(check_conditional_writes(key_ + kClaimName));
   for (const ResultSeries series : series_list) {
     series_.push_back(
         {series, RecordReader(job_.problem(), series, keeps_partial_mean_),
-         std::make_shared<StoredDataSet>(store_, keys.at(series_.size()), is_claimed)});
+         std::make_shared<StoredDataSet>(store_, keys.at(series_.size()), *is_claimed)});
   }
   return {};
 }

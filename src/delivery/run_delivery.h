@@ -6,6 +6,7 @@
 #include "delivery/record_reader.h"
 #include "delivery/stored_data_set.h"
 #include "protocol/client.pb.h"
+#include "delivery/command_delivery.h"
 
 namespace parareal {
 
@@ -21,8 +22,9 @@ class RunDelivery {
   bool has_definition(const pb::RunStatus& run) const;
 
   // Publishes the slices of `run`, which must have been read after the previous call. If the run
-  // has ended, success means that the store has confirmed every object. Blocks.
-  Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array);
+  // has ended, success means that the store has confirmed every object. A command
+  // model needs `open_blob` in place of `read_array`. Blocks.
+  Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array, const BlobOpener& open_blob = nullptr);
 
   // Of the last successful publish_slices.
   const pb::DeliveryProgress& get_progress() const { return progress_; }
@@ -35,10 +37,15 @@ class RunDelivery {
     std::vector<PreparedRecord> stored_records{};  // Without their values.
   };
 
-  // Checks or writes the object that reserves the data sets' names, and starts anew if it is
-  // absent.
+  // Checks or writes the object that reserves the names, and returns whether it existed. Otherwise
+  // none of `marker_keys` may exist.
+  Result<bool> claim_keys(const std::vector<std::string>& marker_keys);
+  // Also starts anew if the claim was absent.
   Result<void> claim_data_sets();
   Result<void> check_conditional_writes(const std::string& claim_key);
+  // Both return the size of the result in the store.
+  Result<int64_t> publish_files(const pb::RunStatus& run, const BlobOpener& open_blob);
+  Result<int64_t> publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array);
   Result<void> publish_series(SeriesDelivery& delivery,
                               std::span<const pb::Certificate> certificates, bool is_partial,
                               const ArrayReader& read_array) const;
@@ -50,6 +57,7 @@ class RunDelivery {
   const std::string claim_;
   const bool keeps_partial_mean_;
   std::list<SeriesDelivery> series_;
+  CommandDelivery command_delivery_{store_, key_};
   pb::DeliveryProgress progress_;
 };
 

@@ -26,6 +26,10 @@ class InterceptedStore final : public ObjectStore {
     RETURN_IF_ERROR(intercept_request_());
     return store_->write_object(key, content);
   }
+  Result<void> write_stream(const std::string& key, int64_t size_bytes,
+                            const StreamReader& read_bytes) override {
+    return store_->write_stream(key, size_bytes, read_bytes);
+  }
   Result<std::string> replace_object(const std::string& key, std::string_view content,
                                      const std::string& expected_version) override {
     RETURN_IF_ERROR(intercept_request_());

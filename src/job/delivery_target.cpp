@@ -18,7 +18,7 @@ bool is_portable_character(unsigned char byte) {
 
 bool is_valid_segment(std::string_view segment) {
   return !segment.empty() && segment.size() <= kMaxSegmentSizeBytes && !segment.starts_with('.') &&
-         segment.find('\\') == std::string_view::npos && !boost::iends_with(segment, ".zarr");
+         segment.find('\\') == std::string_view::npos && !boost::iends_with(segment, ".zarr") && !boost::iends_with(segment, ".files");
 }
 
 }  // namespace
@@ -39,18 +39,18 @@ std::string read_delivery_target(JsonReader& reader) {
     reader.refuse_value(
         "deliver_to",
         "STORE or STORE/PREFIX, with a store of the nodes' configuration; each part "
-        "of PREFIX has 1 to 255 bytes, no backslash, no leading '.' and no suffix .zarr");
+        "of PREFIX has 1 to 255 bytes, no backslash, no leading '.' and no suffix .zarr or .files");
   }
   return target;
 }
 
 std::string format_delivery_key(std::string_view target, std::string_view run_name,
-                                std::string_view run_id) {
+                                std::string_view run_id, bool is_command_model) {
   std::string name(run_name.substr(0, kMaxPortableNameLength));
   std::ranges::replace_if(name, std::not_fn(is_portable_character), '_');
   if (name.starts_with('.') || name.starts_with('-')) name.front() = '_';
   const std::string path =
-      fmt::format("{}/{}{}{}.zarr", target, name, name.empty() ? "" : "-", run_id);
+      fmt::format("{}/{}{}{}.{}", target, name, name.empty() ? "" : "-", run_id, is_command_model ? "files" : "zarr");
   return path.substr(path.find('/') + 1);
 }
 

@@ -43,4 +43,8 @@ json format_run_description(const pb::Job& job, const std::string& run_id,
   return description;
 }
 
+std::string format_description_file(const json& description) {
+  return description.dump(2, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
 }  // namespace parareal

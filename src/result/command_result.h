@@ -29,4 +29,7 @@ nlohmann::json format_run_description(const pb::Job& job, const std::string& run
                                       std::span<const pb::Certificate> certificates,
                                       bool is_partial);
 
+// The content of the file of either description.
+std::string format_description_file(const nlohmann::json& description);
+
 }  // namespace parareal

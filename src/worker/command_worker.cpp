@@ -7,6 +7,7 @@
 #include "worker/process/input_files.h"
 #include "worker/process/process_tree.h"
 #include "worker/process/worker_channel.h"
+#include "worker/solver_sampling.h"
 
 namespace parareal {
 namespace {
@@ -32,6 +33,25 @@ Result<void> run_task(const CommandSolver& solver, const pb::WorkerRequest::RunT
   return {};
 }
 
+// Short launches need not write a valid state.
+Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
+                           const BlobFile* initial_state, pb::WorkerResponse& response) {
+  const StepRange slice = get_step_range(problem, 0);
+  const auto time_launch = [&](int64_t step_count) -> Result<double> {
+    const double start_time_s = get_steady_time_s();
+    const Result<std::unique_ptr<Launch>> launch =
+        Launch::create(image, problem, {slice.first_step_index, step_count}, initial_state);
+    RETURN_IF_ERROR(launch);
+    RETURN_IF_ERROR((*launch)->run([](pid_t) { return Result<void>(); }));
+    return get_steady_time_s() - start_time_s;
+  };
+  const Result<CallCost> cost = fit_call_cost(time_launch, slice.step_count);
+  RETURN_IF_ERROR(cost);
+  response.set_fine_step_s(cost->step_s + cost->startup_s / static_cast<double>(slice.step_count));
+  response.set_coarse_work_s(response.fine_step_s());
+  return {};
+}
+
 }  // namespace
 
 Result<void> handle_command_request(const pb::WorkerRequest::CreateModel& creation,
@@ -48,6 +68,7 @@ Result<void> handle_command_request(const pb::WorkerRequest::CreateModel& creati
   if (request.has_create_model()) return {};
   if (request.has_run_task())
     return run_task({*image, problem}, request.run_task(), initial_state, response);
+  if (request.has_sample_solvers()) return time_launches(*image, problem, initial_state, response);
   if (!request.has_complete_problem()) {
     return make_error(ErrorCode::kInvalidArgument, "a command model has no request of kind={}",
                       static_cast<int>(request.request_case()));

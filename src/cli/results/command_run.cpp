@@ -15,7 +15,7 @@ using nlohmann::json;
 constexpr int kDownloadThreadCount = 4;
 
 bool has_state(const SavedResult& result, int slice_index) {
-  return !result.get_slices()[slice_index].is_output_released;
+  return !result.get_slices()[slice_index].is_released;
 }
 
 Result<TemporaryBlob> download_state(const SavedResult& result, int slice_index) {

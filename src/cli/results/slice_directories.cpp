@@ -63,7 +63,7 @@ Result<void> SliceDirectories::write_slice(const std::string& name,
     RETURN_IF_ERROR(unpack_archive(*outputs, directory / kOutputsDirectoryName));
   for (const fs::path& path : fs::recursive_directory_iterator(directory))
     RETURN_IF_ERROR(sync_path(path));
-  return replace_file(directory / kSliceDescriptionName, description.dump(2) + '\n');
+  return replace_file(directory / kSliceDescriptionName, format_description_file(description));
 }
 
 Result<void> SliceDirectories::commit(const nlohmann::json& run_description,
@@ -79,7 +79,7 @@ Result<void> SliceDirectories::commit(const nlohmann::json& run_description,
     for (const fs::path& slice : staged_slices) RETURN_IF_ERROR(commit_slice(slice));
   }
   if (!run_description.is_null())
-    RETURN_IF_ERROR(replace_file(directory / kRunDescriptionName, run_description.dump(2) + '\n'));
+    RETURN_IF_ERROR(replace_file(directory / kRunDescriptionName, format_description_file(run_description)));
   RETURN_IF_ERROR(sync_path(directory));
   if (is_new) {
     fs::rename(staging_path_, path_);
