@@ -134,8 +134,8 @@ static void read_restart(Model* model, const char* path) {
   model->step_index = lround(time_s / model->dt_s);
   for (int index = 0; index < FIELD_COUNT; ++index) {
     check_netcdf(nc_inq_varid(file, FIELD_NAMES[index], &variable), path);
-    check_netcdf(nc_get_vara_double(file, variable, start, count, model->fields[index] + model->size),
-                 path);
+    check_netcdf(
+        nc_get_vara_double(file, variable, start, count, model->fields[index] + model->size), path);
   }
   check_netcdf(nc_close(file), path);
 }
@@ -158,7 +158,8 @@ static void write_file(const Model* model, const char* path, double* const* fiel
   check_netcdf(nc_def_dim(file, "x", model->size, &dimensions[1]), path);
   check_netcdf(nc_def_var(file, "time", NC_DOUBLE, 0, NULL, &time_variable), path);
   for (int index = 0; index < field_count; ++index)
-    check_netcdf(nc_def_var(file, FIELD_NAMES[index], NC_DOUBLE, 2, dimensions, &variables[index]), path);
+    check_netcdf(nc_def_var(file, FIELD_NAMES[index], NC_DOUBLE, 2, dimensions, &variables[index]),
+                 path);
   check_netcdf(nc_enddef(file), path);
   check_netcdf(nc_put_var_double(file, time_variable, &time_s), path);
   double* values = allocate_rows(model, model->size);
@@ -215,7 +216,8 @@ int main(int argument_count, char** arguments) {
   } else {
     set_initial_state(&model);
   }
-  advance_model(&model, (long)read_setting(path, "step_count"), (long)read_setting(path, "mean_steps"));
+  advance_model(&model, (long)read_setting(path, "step_count"),
+                (long)read_setting(path, "mean_steps"));
   write_file(&model, "restart.nc", model.fields, FIELD_COUNT);
   if (model.rank == 0) puts("run completed");
   MPI_Finalize();

@@ -48,7 +48,10 @@ def needs_executable(job: Mapping[str, Any]) -> bool:
     """Whether the job refers to files, an earlier run or the local time, or is an ensemble."""
     model = job.get("model")
     has_files = isinstance(model, dict) and (
-        "inputs" in model or "region" in model or isinstance(model.get("source"), str) or _has_command_directory(model)
+        "inputs" in model
+        or "region" in model
+        or isinstance(model.get("source"), str)
+        or _has_command_directory(model)
     )
     is_deadline_unresolved = "T" not in str(job.get("deadline", "T"))  # Such as "8h".
     return has_files or is_deadline_unresolved or "continue_from" in job or "ensemble" in job
@@ -96,7 +99,10 @@ def _has_command_directory(model: object) -> bool:
 
 def _resolve_paths(value: object, dotted_key: str, key_pattern: str) -> object:
     if isinstance(value, dict):
-        return {key: _resolve_paths(item, f"{dotted_key}.{key}", key_pattern) for key, item in value.items()}
+        return {
+            key: _resolve_paths(item, f"{dotted_key}.{key}", key_pattern)
+            for key, item in value.items()
+        }
     if isinstance(value, list):
         return [_resolve_paths(item, dotted_key, key_pattern) for item in value]
     if isinstance(value, str) and re.fullmatch(key_pattern, dotted_key):

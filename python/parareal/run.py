@@ -338,7 +338,9 @@ class Run:
         return self._cached_details
 
     def _has_command_model(self) -> bool:
-        return bool(self._details["model_version"] == "command" and not self._details["state_shape"])
+        return bool(
+            self._details["model_version"] == "command" and not self._details["state_shape"]
+        )
 
     def _download_input(self, sha256: str) -> bytes:
         holder_names = self._details.get("record_holders", ())

@@ -93,7 +93,8 @@ Result<void> append_zeros(size_t size_bytes, BlobFileBuilder& builder) {
 Result<void> visit_chunks(int64_t size_bytes, const ArchiveReader::ByteReader& process_chunk) {
   std::vector<std::byte> buffer(std::min<int64_t>(size_bytes, kBlobChunkSizeBytes));
   for (; size_bytes > 0; size_bytes -= std::ssize(buffer))
-    RETURN_IF_ERROR(process_chunk(std::span(buffer).first(std::min(size_bytes, std::ssize(buffer)))));
+    RETURN_IF_ERROR(
+        process_chunk(std::span(buffer).first(std::min(size_bytes, std::ssize(buffer)))));
   return {};
 }
 
@@ -220,7 +221,8 @@ Result<std::vector<fs::path>> unpack_archive(const BlobFile& archive, const fs::
                         "{} would become {}; expected a relative path without . or ..",
                         (*entry)->name, *name);
     }
-    RETURN_IF_ERROR(unpack_file(reader, (*entry)->size_bytes, paths.emplace_back(directory / *name)));
+    RETURN_IF_ERROR(
+        unpack_file(reader, (*entry)->size_bytes, paths.emplace_back(directory / *name)));
   }
 }
 

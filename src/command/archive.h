@@ -32,7 +32,8 @@ bool is_normal_relative_path(std::string_view name);
 // name or size exceeds the format's limits.
 Result<BlobFile> write_archive(std::vector<ArchiveSource> files, const std::filesystem::path& path);
 
-// Decodes untrusted bytes. Fails with kInvalidArgument unless write_archive could have written them.
+// Decodes untrusted bytes. Fails with kInvalidArgument unless write_archive could have written
+// them.
 class ArchiveReader {
  public:
   // Fills its argument with the next bytes.

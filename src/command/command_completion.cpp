@@ -50,7 +50,8 @@ pb::StateDescription describe_command_state(const pb::CommandModel& model) {
   clock.set_step_duration_s(model.dt_s());
   clock.set_has_exact_midpoints(true);
   if (const std::optional<Date> date = parse_date(model.start_date()))
-    clock.set_day_number(Calendar(static_cast<Calendar::Kind>(model.calendar())).get_day_number(*date));
+    clock.set_day_number(
+        Calendar(static_cast<Calendar::Kind>(model.calendar())).get_day_number(*date));
   return description;
 }
 

@@ -54,7 +54,8 @@ Result<void> check_state_patterns(const pb::CommandModel& model, const Launch& l
 Result<BlobFile> copy_blob_file(const BlobFile& source, const fs::path& path) {
   const Result<std::unique_ptr<BlobFileBuilder>> builder = BlobFileBuilder::create(path);
   RETURN_IF_ERROR(builder);
-  RETURN_IF_ERROR(read_blob_file(source, std::bind_front(&BlobFileBuilder::append, builder->get())));
+  RETURN_IF_ERROR(
+      read_blob_file(source, std::bind_front(&BlobFileBuilder::append, builder->get())));
   return (*builder)->finish();
 }
 
@@ -85,7 +86,8 @@ Result<SliceArchives> CommandSolver::solve(StepRange steps, const BlobFile& star
                       outcome.error().message);
   }
   const std::vector<StateFile>& state_files = (*launch)->list_state_files();
-  const Result<BlobFile> state = write_archive({state_files.begin(), state_files.end()}, state_path);
+  const Result<BlobFile> state =
+      write_archive({state_files.begin(), state_files.end()}, state_path);
   RETURN_IF_ERROR(state);
   if ((*launch)->list_output_files().empty()) return SliceArchives{*state};
   const Result<BlobFile> outputs = write_archive((*launch)->list_output_files(), outputs_path);

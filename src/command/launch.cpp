@@ -46,6 +46,8 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
 
 Result<void> Launch::run(const CommandMonitor& monitor) {
   ModelImage image = image_;
+  // Each MPI process would report that a sandbox has no /sys, which unbound ranks do not need.
+  image.variables.emplace("HWLOC_HIDE_ERRORS", "2");
   for (const auto& [name, value] : plan_.environment) image.variables[name] = value;
   const Result<void> outcome = run_model_command(image, {plan_.arguments, get_work_directory()},
                                                  log_files_.front().path, monitor);

@@ -77,7 +77,8 @@ Result<LaunchPlan> make_launch_plan(const pb::CommandModel& model,
 std::optional<int> find_matching_pattern(const std::vector<std::string>& patterns,
                                          const std::string& name) {
   for (int index = 0; index < std::ssize(patterns); ++index) {
-    if (fnmatch(patterns[index].c_str(), name.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0) return index;
+    if (fnmatch(patterns[index].c_str(), name.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0)
+      return index;
   }
   return std::nullopt;
 }
@@ -108,7 +109,8 @@ Result<std::string> StateNames::get_read_name(const std::string& written_name) c
   if (name.empty()) return written_name;
   const std::string& pattern = write_patterns_[*index];
   if (const size_t offset = name.find('*'); offset != std::string::npos)
-    name.replace(offset, 1, written_name, pattern.find('*'), written_name.size() + 1 - pattern.size());
+    name.replace(offset, 1, written_name, pattern.find('*'),
+                 written_name.size() + 1 - pattern.size());
   return name;
 }
 

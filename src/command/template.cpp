@@ -56,7 +56,9 @@ class ExpressionParser {
  private:
   using Evaluator = Result<TemplateValue> (ExpressionParser::*)();
 
-  void skip_spaces() { text_.remove_prefix(std::min(text_.find_first_not_of(" \t"), text_.size())); }
+  void skip_spaces() {
+    text_.remove_prefix(std::min(text_.find_first_not_of(" \t"), text_.size()));
+  }
 
   // Returns the first of `symbols` that comes next, or the empty string.
   std::string_view consume_symbol(std::initializer_list<std::string_view> symbols) {

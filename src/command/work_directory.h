@@ -13,7 +13,8 @@ namespace parareal {
 
 // Creates `directory` with the files of `start_state`, the rendered *.template files, and the other
 // files of the model, in that order of precedence. Those that a pattern of `plan` matches are
-// copies, and the rest are links to read-only files. Without `start_state`, there are no such files.
+// copies, and the rest are links to read-only files. Without `start_state`, there are no such
+// files.
 Result<void> create_work_directory(const std::filesystem::path& directory, const ModelImage& image,
                                    const LaunchPlan& plan, const TemplateVariables& variables,
                                    const BlobFile* start_state, const StateNames& state_names);

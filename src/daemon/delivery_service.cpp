@@ -175,11 +175,13 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
     const auto open_blob = [&](const pb::Blob& blob) -> Result<StreamReader> {
       const Result<api::BlobContent> content = backend->open_blob(run.run_id(), blob);
       RETURN_IF_ERROR(content);
-      return StreamReader([&, content, digest = blob.digest()](std::span<std::byte> bytes) -> Result<void> {
-        RETURN_IF_ERROR(record_activity());
-        if (content->read_next(bytes)) return {};
-        return make_error(ErrorCode::kDataLoss, "cannot read the blob sha256={}", format_hex(digest));
-      });
+      return StreamReader(
+          [&, content, digest = blob.digest()](std::span<std::byte> bytes) -> Result<void> {
+            RETURN_IF_ERROR(record_activity());
+            if (content->read_next(bytes)) return {};
+            return make_error(ErrorCode::kDataLoss, "cannot read the blob sha256={}",
+                              format_hex(digest));
+          });
     };
     backend->post_handler(std::bind_front(&DeliveryService::finish_attempt, this, run,
                                           delivery->publish_slices(run, read_array, open_blob)));

@@ -63,10 +63,12 @@ class BucketStore final : public ObjectStore {
   Result<void> write_stream(const std::string& key, int64_t size_bytes,
                             const StreamReader& read_bytes) override {
     if (size_bytes <= kStreamPartSizeBytes)
-      return read_parts(size_bytes, read_bytes, std::bind_front(&BucketStore::write_object, this, key));
+      return read_parts(size_bytes, read_bytes,
+                        std::bind_front(&BucketStore::write_object, this, key));
     const Result<Response> upload = send_request("POST", key, "", "", "?uploads=");
     RETURN_IF_ERROR(upload);
-    const std::string id_parameter = "uploadId=" + escape_text(extract_element(upload->body, "<UploadId>"));
+    const std::string id_parameter =
+        "uploadId=" + escape_text(extract_element(upload->body, "<UploadId>"));
     Result<void> outcome = upload_parts(key, id_parameter, size_bytes, read_bytes);
     if (!outcome) std::ignore = send_request("DELETE", key, "", "", "?" + id_parameter);
     return outcome;
@@ -197,7 +199,8 @@ class BucketStore final : public ObjectStore {
 
   // The response has the status 200 or, unless the method is PUT or POST, 404.
   Result<Response> send_request(const std::string& method, const std::string& key,
-                                std::string_view content = "", const std::string& condition = "", const std::string& query = "") {
+                                std::string_view content = "", const std::string& condition = "",
+                                const std::string& query = "") {
     const bool is_upload = method == "PUT" || method == "POST";
     const HeaderList headers = make_headers(is_upload, content, condition);
     Handle owned_handle = take_handle();

@@ -30,7 +30,8 @@ Result<int64_t> CommandDelivery::publish_slices(const pb::RunStatus& run,
     if (*is_stored && has_ended) is_stored = has_all_objects(slices_.at(index).objects);
     RETURN_IF_ERROR(is_stored);
     if (!*is_stored) {
-      Result<StoredSlice> slice = publish_slice(run.job(), certificates.back(), has_state, open_blob);
+      Result<StoredSlice> slice =
+          publish_slice(run.job(), certificates.back(), has_state, open_blob);
       RETURN_IF_ERROR(slice);
       slices_.insert_or_assign(index, *std::move(slice));
     }

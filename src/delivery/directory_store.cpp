@@ -42,12 +42,14 @@ class DirectoryStore final : public ObjectStore {
   // concurrent writers, one therefore either sees the other's content or has lost its file.
   Result<std::string> replace_object(const std::string& key, std::string_view content,
                                      const std::string& expected_version) override {
-    RETURN_IF_ERROR(write_file(key, std::bind_front(write_content, content), [&](const fs::path& temporary_path) -> Result<void> {
-      RETURN_IF_ERROR(remove_other_uploads(temporary_path));
-      const Result<std::string> version = read_version(key);
-      RETURN_IF_ERROR(version);
-      return *version == expected_version ? Result<void>() : make_conflict(key);
-    }));
+    RETURN_IF_ERROR(write_file(key, std::bind_front(write_content, content),
+                               [&](const fs::path& temporary_path) -> Result<void> {
+                                 RETURN_IF_ERROR(remove_other_uploads(temporary_path));
+                                 const Result<std::string> version = read_version(key);
+                                 RETURN_IF_ERROR(version);
+                                 return *version == expected_version ? Result<void>()
+                                                                     : make_conflict(key);
+                               }));
     return compute_content_version(content);
   }
 

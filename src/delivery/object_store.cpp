@@ -6,8 +6,9 @@
 
 namespace parareal {
 
-Result<void> ObjectStore::read_parts(int64_t size_bytes, const StreamReader& read_bytes,
-                                     const std::function<Result<void>(std::string_view)>& write_part) {
+Result<void> ObjectStore::read_parts(
+    int64_t size_bytes, const StreamReader& read_bytes,
+    const std::function<Result<void>(std::string_view)>& write_part) {
   std::string part;
   do {
     part.resize(std::min(size_bytes, kStreamPartSizeBytes));

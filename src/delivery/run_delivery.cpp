@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "job/delivery_target.h"
-#include "result/job_result.h"
 #include "result/command_result.h"
+#include "result/job_result.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -26,7 +26,8 @@ RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus
     : store_(std::move(store)),
       run_id_(run.run_id()),
       job_(run.job()),
-      key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_, has_command_model(job_.problem()))),
+      key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_,
+                               has_command_model(job_.problem()))),
       claim_(format_claim(run)),
       keeps_partial_mean_(keeps_partial_mean) {}
 
@@ -34,7 +35,8 @@ bool RunDelivery::has_definition(const pb::RunStatus& run) const {
   return format_claim(run) == claim_;
 }
 
-Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array, const BlobOpener& open_blob) {
+Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
+                                         const BlobOpener& open_blob) {
   if (run.slices().empty()) return {};
   const Result<int64_t> size_bytes = has_command_model(job_.problem())
                                          ? publish_files(run, open_blob)
@@ -52,7 +54,8 @@ Result<int64_t> RunDelivery::publish_files(const pb::RunStatus& run, const BlobO
   return command_delivery_.publish_slices(run, open_blob);
 }
 
-Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array) {
+Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run,
+                                               const ArrayReader& read_array) {
   RETURN_IF_ERROR(claim_data_sets());
   std::vector<pb::Certificate> certificates(run.slices_size());
   std::ranges::transform(run.slices(), certificates.begin(), &pb::SavedSlice::certificate);

@@ -3,10 +3,10 @@
 
 #include <list>
 
+#include "delivery/command_delivery.h"
 #include "delivery/record_reader.h"
 #include "delivery/stored_data_set.h"
 #include "protocol/client.pb.h"
-#include "delivery/command_delivery.h"
 
 namespace parareal {
 
@@ -24,7 +24,8 @@ class RunDelivery {
   // Publishes the slices of `run`, which must have been read after the previous call. If the run
   // has ended, success means that the store has confirmed every object. A command
   // model needs `open_blob` in place of `read_array`. Blocks.
-  Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array, const BlobOpener& open_blob = nullptr);
+  Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
+                              const BlobOpener& open_blob = nullptr);
 
   // Of the last successful publish_slices.
   const pb::DeliveryProgress& get_progress() const { return progress_; }

@@ -48,8 +48,7 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
 
 }  // namespace
 
-Result<FileDescriptor> create_memory_file(const char* name,
-                                          std::span<const std::byte> content) {
+Result<FileDescriptor> create_memory_file(const char* name, std::span<const std::byte> content) {
   FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (file.get() < 0 || !write_exactly(file.get(), content) ||
       lseek(file.get(), 0, SEEK_SET) != 0 ||

@@ -22,7 +22,8 @@ struct ChildProcess {
 };
 
 // Both create descriptors for a child. The second returns the other end of `socket`.
-Result<FileDescriptor> create_memory_file(const char* name, std::span<const std::byte> content = {});
+Result<FileDescriptor> create_memory_file(const char* name,
+                                          std::span<const std::byte> content = {});
 Result<FileDescriptor> connect_socket(FileDescriptor& socket);
 
 // `descriptors` become the child's from 3 on. The caller reaps the child.

@@ -36,7 +36,8 @@ Result<void> copy_output(const ChildProcess& child, const fs::path& output_path,
   RETURN_IF_ERROR(file);
   std::array<std::byte, kOutputChunkSizeBytes> buffer;
   for (double monitor_time_s = get_steady_time_s();;) {
-    if (pollfd request{child.output_pipe.get(), POLLIN, 0}; poll(&request, 1, kMonitorPeriodMs) > 0) {
+    if (pollfd request{child.output_pipe.get(), POLLIN, 0};
+        poll(&request, 1, kMonitorPeriodMs) > 0) {
       const ssize_t size_bytes = TEMP_FAILURE_RETRY(read(request.fd, buffer.data(), buffer.size()));
       if (size_bytes <= 0) return {};
       const std::span bytes = std::span(buffer).first(size_bytes);
@@ -69,7 +70,7 @@ Result<void> run_host(const ModelImage& image, const ModelCommand& command,
   if (!child) RETURN_IF_ERROR(check_isolation(image.isolation));
   RETURN_IF_ERROR(child);
 
-  const Result<void> outcome = copy_output(*child, output_path, monitor);
+  Result<void> outcome = copy_output(*child, output_path, monitor);
   if (!outcome) shutdown(lifetime_socket.get(), SHUT_RDWR);
   const int wait_status = wait_for_exit(*child);
   if (!outcome || wait_status == 0) return outcome;

@@ -120,7 +120,8 @@ Arguments list_host_arguments(const ModelImage& image, const ModelCommand* comma
 
 }  // namespace
 
-Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory, const ModelCommand* model_command) {
+Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory,
+                                      const ModelCommand* model_command) {
   const Variables variables = list_variables(image, scratch_directory);
   if (image.isolation == pb::ISOLATION_NONE) {
     HostCommand command{list_host_arguments(image, model_command), {}};

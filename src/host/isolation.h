@@ -49,7 +49,7 @@ struct HostCommand {
 
 Result<HostCommand> make_host_command(const ModelImage& image,
                                       const std::filesystem::path& scratch_directory,
- const ModelCommand* model_command = nullptr);
+                                      const ModelCommand* model_command = nullptr);
 
 }  // namespace host
 }  // namespace parareal

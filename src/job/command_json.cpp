@@ -63,8 +63,8 @@ std::vector<std::string> list_names(JsonReader& parent, const std::string& key) 
   std::vector<std::string> names = parent.get_object(key).get_unread_keys();
   const auto is_valid = [](const std::string& name) { return std::regex_match(name, kName); };
   if (names.size() <= kMaxElementCount && std::ranges::all_of(names, is_valid)) return names;
-  parent.refuse_value(key, fmt::format("a table of at most {} names of letters, digits and '_'",
-                                       kMaxElementCount));
+  parent.refuse_value(
+      key, fmt::format("a table of at most {} names of letters, digits and '_'", kMaxElementCount));
   return {};
 }
 

@@ -18,7 +18,8 @@ bool is_portable_character(unsigned char byte) {
 
 bool is_valid_segment(std::string_view segment) {
   return !segment.empty() && segment.size() <= kMaxSegmentSizeBytes && !segment.starts_with('.') &&
-         segment.find('\\') == std::string_view::npos && !boost::iends_with(segment, ".zarr") && !boost::iends_with(segment, ".files");
+         segment.find('\\') == std::string_view::npos && !boost::iends_with(segment, ".zarr") &&
+         !boost::iends_with(segment, ".files");
 }
 
 }  // namespace
@@ -49,8 +50,8 @@ std::string format_delivery_key(std::string_view target, std::string_view run_na
   std::string name(run_name.substr(0, kMaxPortableNameLength));
   std::ranges::replace_if(name, std::not_fn(is_portable_character), '_');
   if (name.starts_with('.') || name.starts_with('-')) name.front() = '_';
-  const std::string path =
-      fmt::format("{}/{}{}{}.{}", target, name, name.empty() ? "" : "-", run_id, is_command_model ? "files" : "zarr");
+  const std::string path = fmt::format("{}/{}{}{}.{}", target, name, name.empty() ? "" : "-",
+                                       run_id, is_command_model ? "files" : "zarr");
   return path.substr(path.find('/') + 1);
 }
 

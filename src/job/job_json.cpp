@@ -13,19 +13,19 @@
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "job/bundle_json.h"
+#include "job/command_json.h"
 #include "job/data_set_name.h"
 #include "job/deadline.h"
 #include "job/delivery_target.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
+#include "job/parameter_json.h"
 #include "job/slice_selector.h"
 #include "manifest/series.h"
 #include "parareal/model.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/problem.h"
-#include "job/command_json.h"
-#include "job/parameter_json.h"
 
 namespace parareal {
 namespace {
@@ -105,7 +105,8 @@ void read_model(JsonReader& job, pb::ModelSpecification& model) {
   JsonReader table = job.get_object("model");
   const json* object = job.get_value("model");
   const bool is_command = object != nullptr && is_command_table(*object);
-  model.set_name(table.get_text("name", kMaxNameSizeBytes, is_command ? kDefaultCommandModelName : "ocean-heat"));
+  model.set_name(table.get_text("name", kMaxNameSizeBytes,
+                                is_command ? kDefaultCommandModelName : "ocean-heat"));
   JsonReader inputs = table.get_object("inputs");
   if (is_command) {
     read_command_model(table, *model.mutable_command());
@@ -238,7 +239,8 @@ json format_parameters(const ParameterList& parameters) {
 }
 
 json format_model(const pb::ModelSpecification& model) {
-  json table = model.has_command() ? format_command_model(model.command()) : format_parameters(model.parameters());
+  json table = model.has_command() ? format_command_model(model.command())
+                                   : format_parameters(model.parameters());
   // A model may report a default for either key, which no job can set.
   table["name"] = model.name();
   table.erase("inputs");

@@ -59,8 +59,8 @@ Result<void> handle_command_request(const pb::WorkerRequest::CreateModel& creati
                                     const pb::WorkerRequest& request,
                                     pb::WorkerResponse& response) {
   const pb::Problem& problem = creation.problem();
-  const Result<ModelImage> image =
-      load_model_image(problem.model(), bundle_cache_directory, problem.model().bundle().isolation());
+  const Result<ModelImage> image = load_model_image(problem.model(), bundle_cache_directory,
+                                                    problem.model().bundle().isolation());
   RETURN_IF_ERROR(image);
   // parse_job allows no other input.
   const std::vector<BlobFile> inputs = list_blob_files(creation.inputs());

@@ -21,6 +21,7 @@
 #include "scheme/problem/task.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
+#include "worker/command_worker.h"
 #include "worker/description_files.h"
 #include "worker/gang/gang_roles.h"
 #include "worker/loader/built_in_model.h"
@@ -31,7 +32,6 @@
 #include "worker/process/process_tree.h"
 #include "worker/process/worker_channel.h"
 #include "worker/solver_sampling.h"
-#include "worker/command_worker.h"
 
 namespace parareal {
 namespace {

@@ -30,8 +30,10 @@ SizedDigest add_manifest_blob(const Manifest& manifest, BlobReaders& readers) {
 }
 
 Result<PackedBundle> pack_source(const BundleRequest& request) {
-  Result<ModelSource> source = request.command_program.empty() ? read_model_source(request.source, request.model_name) :
- read_command_source(request.source, request.model_name, request.command_program);
+  Result<ModelSource> source =
+      request.command_program.empty()
+          ? read_model_source(request.source, request.model_name)
+          : read_command_source(request.source, request.model_name, request.command_program);
   RETURN_IF_ERROR(source);
   const auto cache = std::make_shared<FileCache>(request.cache_directory / "packing");
   LayerTree environment_tree;

@@ -69,8 +69,12 @@ class EnvironmentBuilder {
     variables_.try_emplace("PATH", fmt::to_string(fmt::join(program_directories_, ":")));
     if (!python_directories_.empty())
       variables_["PYTHONPATH"] = fmt::to_string(fmt::join(python_directories_, ":"));
-    return BundleSettings{source_.name, source_.is_python() ? python_->interpreter : "", variables_,
-                          config_.is_cpu_independent, environment_.get_declared_directories(), source_.is_command()};
+    return BundleSettings{source_.name,
+                          source_.is_python() ? python_->interpreter : "",
+                          variables_,
+                          config_.is_cpu_independent,
+                          environment_.get_declared_directories(),
+                          source_.is_command()};
   }
 
  private:

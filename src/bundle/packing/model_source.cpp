@@ -153,14 +153,19 @@ Result<ModelSource> read_model_source(const fs::path& source_path, const std::st
 
   const fs::path absolute_path = fs::absolute(source_path);
   return collect_files({get_model_name(*file_name),
-                     is_directory ? absolute_path : absolute_path.parent_path(), *file_name}, is_directory);
+                        is_directory ? absolute_path : absolute_path.parent_path(), *file_name},
+                       is_directory);
 }
 
 Result<ModelSource> read_command_source(const fs::path& directory, const std::string& model_name,
                                         const std::string& command_program) {
   if (std::error_code ignored_error; !fs::is_directory(directory, ignored_error))
     return make_error(ErrorCode::kInvalidArgument, "expected a directory as model.directory");
-  return collect_files({.name = model_name, .directory = fs::absolute(directory), .file_name = "", .command_program = command_program}, /*is_whole_directory=*/true);
+  return collect_files({.name = model_name,
+                        .directory = fs::absolute(directory),
+                        .file_name = "",
+                        .command_program = command_program},
+                       /*is_whole_directory=*/true);
 }
 
 Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names) {

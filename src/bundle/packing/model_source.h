@@ -22,7 +22,9 @@ struct ModelSource {
 // The parameters are those of a BundleRequest.
 Result<ModelSource> read_model_source(const std::filesystem::path& source_path,
                                       const std::string& model_name);
-Result<ModelSource> read_command_source(const std::filesystem::path& directory, const std::string& model_name, const std::string& command_program);
+Result<ModelSource> read_command_source(const std::filesystem::path& directory,
+                                        const std::string& model_name,
+                                        const std::string& command_program);
 
 // Adds files or directories at the top of the source's directory, unless they are excluded.
 Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names);

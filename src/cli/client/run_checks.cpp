@@ -1,5 +1,6 @@
 #include "cli/client/run_checks.h"
 
+#include "job/command_json.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/certificate/certificate.h"
@@ -64,7 +65,8 @@ void restore_bundle(const pb::ModelBundle& listed_bundle, const nlohmann::json& 
 Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   nlohmann::json document = status.at("job");
   // The model's defaults may exceed the limits of a user's keys, and `problem` has them too.
-  if (status.contains("problem")) document["model"] = {{"name", document.at("model").at("name")}};
+  if (status.contains("problem") && !is_command_table(document.at("model")))
+    document["model"] = {{"name", document.at("model").at("name")}};
   Result<pb::Job> job = parse_job(document);
   RETURN_IF_ERROR(job);
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));

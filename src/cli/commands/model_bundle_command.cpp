@@ -20,14 +20,17 @@ struct ModelBundleCommand {
   void add_options(Command& command) {
     command.add_required("SOURCE", source, "File or directory of the model")
         .add_option("--name", model_name, "Selects one of several models in the directory")
-        .add_option("--command", command_program, "Bundle the directory of a command model whose command starts with this program")
+        .add_option(
+            "--command", command_program,
+            "Bundle the directory of a command model whose command starts with this program")
         .add_option("--output", output_directory,
                     "Write each blob into this directory, named by its SHA-256 digest");
   }
 
   Result<ExitCode> execute() const {
     const bool has_default_name = model_name.empty() && !command_program.empty();
-    const Result<std::shared_ptr<const PackedBundle>> packed = pack_model(source, has_default_name ? kDefaultCommandModelName : model_name, command_program);
+    const Result<std::shared_ptr<const PackedBundle>> packed = pack_model(
+        source, has_default_name ? kDefaultCommandModelName : model_name, command_program);
     RETURN_IF_ERROR(packed);
     const Bundle& bundle = (*packed)->get_bundle();
     if (!output_directory.empty()) fs::create_directories(output_directory);

@@ -3,10 +3,10 @@
 #include <set>
 
 #include "bundle/packing/bundle_builder.h"
+#include "cli/jobs/command_state.h"
 #include "cli/jobs/temporary_data_sets.h"
 #include "cli/jobs/upload_renewer.h"
 #include "common/input_parts.h"
-#include "cli/jobs/command_state.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {

@@ -72,7 +72,8 @@ Result<void> read_command_keys(json& document, const std::optional<LoadedJob>& e
   const bool is_command = is_command_table(table);
   if (!is_command && !is_incomplete_command_table(table)) return {};
   JsonReader reader = JsonReader(document, "the job").get_object("model");
-  if (!is_command || !table["command"].front().is_string() || table["command"].front() == "") {
+  if (!is_command || !table["command"].front().is_string() ||
+      table["command"].front().get<std::string>().empty()) {
     reader.refuse_value("command", R"(an array such as ["mpirun", "-n", "{{slots}}", "./model"])");
     return reader.get_result();
   }
@@ -104,7 +105,8 @@ Result<void> complete_command_job(LoadedJob& job) {
   if (!completed) return job.attribute_error(completed.error());
   *job.job.mutable_problem() = completed->problem;
   *job.job.mutable_state_description() = completed->state_description;
-  job.job.mutable_problem()->mutable_model()->mutable_bundle()->set_isolation(get_local_isolation());
+  job.job.mutable_problem()->mutable_model()->mutable_bundle()->set_isolation(
+      get_local_isolation());
   const Result<void> checked = consume_job_conditions(job.job);
   return checked ? checked : job.attribute_error(checked.error());
 }

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "cli/client/run_checks.h"
+#include "cli/jobs/command_state.h"
 #include "cli/jobs/restart_file.h"
 #include "cli/jobs/resubmission.h"
 #include "common/file.h"
@@ -12,7 +13,6 @@
 #include "job/slice_selector.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
-#include "cli/jobs/command_state.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
@@ -122,7 +122,8 @@ Result<Continuation> load_source(const ContinuationSource& source, Connection& c
   if (source.kind == Kind::kNone) return Continuation();
   if (source.kind == Kind::kRawFile) return load_raw_file(source);
   if (source.kind == Kind::kRestartFile)
-    return is_directory(source.path) ? load_slice_directory(source) : load_restart_file(source.path);
+    return is_directory(source.path) ? load_slice_directory(source)
+                                     : load_restart_file(source.path);
   const Result<RemoteRun> run = connection.get_run(source.run_id);
   RETURN_IF_ERROR(run);
   const std::string predecessor_id = source.starts_new_chain ? "" : run->get_id();

@@ -118,16 +118,20 @@ Result<void> find_restart_bundle(const LoadedJob& earlier_job, json& document, L
 }  // namespace
 
 Result<std::shared_ptr<const PackedBundle>> pack_model(const fs::path& source,
-                                                       const std::string& model_name, const std::string& command_program) {
+                                                       const std::string& model_name,
+                                                       const std::string& command_program) {
   static std::mutex mutex;
-  static std::map<std::tuple<fs::path, std::string, std::string>, std::shared_ptr<const PackedBundle>> bundles;
+  static std::map<std::tuple<fs::path, std::string, std::string>,
+                  std::shared_ptr<const PackedBundle>>
+      bundles;
   const std::lock_guard lock(mutex);
-  std::shared_ptr<const PackedBundle>& bundle = bundles[{fs::absolute(source), model_name, command_program}];
+  std::shared_ptr<const PackedBundle>& bundle =
+      bundles[{fs::absolute(source), model_name, command_program}];
   if (bundle) return bundle;
   const Result<fs::path> cache_directory = get_user_cache_directory();
   RETURN_IF_ERROR(cache_directory);
-  Result<PackedBundle> packed = create_bundle(
-      {source, model_name, *cache_directory, command_program});
+  Result<PackedBundle> packed =
+      create_bundle({source, model_name, *cache_directory, command_program});
   RETURN_IF_ERROR(packed);
   return bundle = std::make_shared<const PackedBundle>(*std::move(packed));
 }

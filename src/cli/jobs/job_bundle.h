@@ -8,7 +8,8 @@ namespace parareal::cli {
 // Bundles each source once per process, so that all jobs of a command get one version of its
 // files. The parameters are those of a BundleRequest. Thread-safe.
 Result<std::shared_ptr<const PackedBundle>> pack_model(const std::filesystem::path& source,
-                                                       const std::string& model_name, const std::string& command_program = "");
+                                                       const std::string& model_name,
+                                                       const std::string& command_program = "");
 
 // Replaces the key model.source of `document`, if it has one, by model.name and model_bundle.
 Result<void> read_model_source(nlohmann::json& document, const std::filesystem::path& job_directory,

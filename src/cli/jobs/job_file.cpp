@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cli/jobs/command_job.h"
 #include "cli/jobs/continuation.h"
 #include "cli/jobs/ensemble.h"
 #include "cli/jobs/job_description.h"
@@ -18,7 +19,6 @@
 #include "job/job_json.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/selection/model_id.h"
-#include "cli/jobs/command_job.h"
 
 namespace parareal::cli {
 namespace {
@@ -114,7 +114,9 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
   if (ensemble.perturbations.empty()) return members;
   for (const LoadedJob& member : members) {
     if (has_command_model(member.get_problem())) {
-      return member.attribute_error({ErrorCode::kInvalidArgument, "[ensemble.perturbation] cannot change the files of a command model; vary a seed in model.variables"});
+      return member.attribute_error({ErrorCode::kInvalidArgument,
+                                     "[ensemble.perturbation] cannot change the files of a command "
+                                     "model; vary a seed in model.variables"});
     }
     RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
   }

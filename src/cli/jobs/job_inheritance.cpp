@@ -102,8 +102,7 @@ Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& sour
                          Continuation continuation, json& document, LoadedJob& job) {
   if (!source.path.empty()) job.input_paths.push_back(source.path);
   const bool has_state = !continuation.state.empty() || continuation.archive;
-  if (source.kind != Kind::kNone)
-    set_start(continuation, document, job);
+  if (source.kind != Kind::kNone) set_start(continuation, document, job);
   if (source.kind == Kind::kNone || source.starts_new_chain) start_chain(document);
   if (!continuation.earlier_job) return {};
 

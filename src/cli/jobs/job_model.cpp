@@ -95,7 +95,9 @@ void add_model_option(Command& command) {
 Result<const PararealModel*> load_job_model(const LoadedJob& job) {
   if (has_proved_model(job.get_problem())) return &get_built_in_model();
   if (has_command_model(job.get_problem()))
-    return make_error(ErrorCode::kInvalidArgument, "this operation needs the arrays of a model, which a job with model.command lacks");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "this operation needs the arrays of a model, which a job with model.command lacks");
   return unpack_and_load_model(job, load_bundled_model);
 }
 

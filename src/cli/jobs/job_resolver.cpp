@@ -3,16 +3,16 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include "cli/jobs/command_job.h"
 #include "cli/jobs/job_bundle.h"
 #include "cli/jobs/job_inheritance.h"
 #include "cli/jobs/resubmission.h"
 #include "cli/jobs/stored_input_report.h"
+#include "job/command_json.h"
 #include "job/deadline.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
-#include "cli/jobs/command_job.h"
-#include "job/command_json.h"
 
 namespace parareal::cli {
 namespace {

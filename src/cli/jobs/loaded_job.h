@@ -21,7 +21,7 @@
 namespace parareal {
 class PackedBundle;
 struct BlobFile;
-}
+}  // namespace parareal
 
 namespace parareal::cli {
 

@@ -23,11 +23,12 @@ Result<void> check_options(const OutputOptions& options) {
                       "DIRECTORY, without --series, --region and --variables");
   }
   std::set<fs::path> paths;
-  for (const std::string& path : {options.raw_directory, options.netcdf_path, options.restart_path}) {
+  for (const std::string& path :
+       {options.raw_directory, options.netcdf_path, options.restart_path}) {
     if (path.empty() || paths.insert(normalize_path(path)).second) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is given twice; expected different paths for --output, --raw and --restart",
-                      path);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is given twice; expected different paths for --output, --raw and --restart", path);
   }
   return {};
 }
@@ -49,7 +50,8 @@ Result<void> CommandOutput::select_slices() {
   const bool has_directories = !options_.raw_directory.empty() || !options_.netcdf_path.empty();
   for (int index = 0; index < std::ssize(slices_); ++index) {
     const CommandSlice& slice = slices_[index];
-    const auto [first_step_index, step_count] = get_step_range(slice.job->problem(), slice.slice_index);
+    const auto [first_step_index, step_count] =
+        get_step_range(slice.job->problem(), slice.slice_index);
     const int64_t slice_end_index = first_step_index + step_count;
     const int64_t end_step_index = steps.step_index.value_or(slice_end_index);
     if (end_step_index <= first_step_index || end_step_index > slice_end_index) continue;

@@ -15,7 +15,7 @@ using nlohmann::json;
 constexpr int kDownloadThreadCount = 4;
 
 bool has_state(const SavedResult& result, int slice_index) {
-  return !result.get_slices()[slice_index].is_released;
+  return slice_index < std::ssize(result.get_slices());
 }
 
 Result<TemporaryBlob> download_state(const SavedResult& result, int slice_index) {
@@ -75,7 +75,8 @@ Result<void> write_selected_slice(const SavedResult& result, int slice_index,
                                   const SelectedSlice& selected, CommandOutput& output) {
   if (selected.end_step_index != get_end_step_index(result.get_job().get_problem(), slice_index) ||
       (selected.needs_state && !has_state(result, slice_index))) {
-    const Result<SolvedSlice> slice = regenerate_slice(result, slice_index, selected.end_step_index);
+    const Result<SolvedSlice> slice =
+        regenerate_slice(result, slice_index, selected.end_step_index);
     RETURN_IF_ERROR(slice);
     return output.write_slice(selected, slice->certificate, slice->state.get(),
                               slice->outputs ? &*slice->outputs : nullptr);

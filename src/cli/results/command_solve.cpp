@@ -61,12 +61,14 @@ Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& op
     const bool is_selected = selection.front().source_index == index;
     const Result<SolvedSlice> slice = solve_command_slice(
         *solver, problem, index,
-        is_selected ? selection.front().end_step_index : get_end_step_index(problem, index), **state);
+        is_selected ? selection.front().end_step_index : get_end_step_index(problem, index),
+        **state);
     if (!slice) return job.attribute_error(slice.error());
     certificates.push_back(slice->certificate);
     state = slice->state;
     if (!is_selected) continue;
-    RETURN_IF_ERROR((*output)->write_slice(selection.front(), slice->certificate, slice->state.get(),
+    RETURN_IF_ERROR((*output)->write_slice(selection.front(), slice->certificate,
+                                           slice->state.get(),
                                            slice->outputs ? &*slice->outputs : nullptr));
     selection = selection.subspan(1);
   }

@@ -1,9 +1,9 @@
 #include "cli/results/fetch.h"
 
+#include "cli/results/command_run.h"
 #include "cli/support/parallel.h"
 #include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
-#include "cli/results/command_run.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {

@@ -5,6 +5,7 @@
 
 #include "cli/jobs/job_description.h"
 #include "cli/jobs/job_model.h"
+#include "cli/results/command_solve.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
@@ -17,7 +18,6 @@
 #include "scheme/problem/state_algebra.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_description.h"
-#include "cli/results/command_solve.h"
 
 namespace parareal::cli {
 namespace {

@@ -23,7 +23,9 @@ Result<void> check_entries(const fs::path& path, const std::set<std::string>& sl
   for (const fs::path& entry : list_entries(path)) {
     const std::string name = entry.filename();
     const bool is_slice = fs::exists(entry / kSliceDescriptionName);
-    if (slice_names.contains(name) ? is_slice : !is_slice || !is_exclusive || !name.starts_with("slice_")) continue;
+    if (slice_names.contains(name) ? is_slice
+                                   : !is_slice || !is_exclusive || !name.starts_with("slice_"))
+      continue;
     return make_error(ErrorCode::kConflict,
                       "{} holds {}, which is not part of this result; expected a directory without "
                       "the slices of a longer run",
@@ -79,7 +81,8 @@ Result<void> SliceDirectories::commit(const nlohmann::json& run_description,
     for (const fs::path& slice : staged_slices) RETURN_IF_ERROR(commit_slice(slice));
   }
   if (!run_description.is_null())
-    RETURN_IF_ERROR(replace_file(directory / kRunDescriptionName, format_description_file(run_description)));
+    RETURN_IF_ERROR(
+        replace_file(directory / kRunDescriptionName, format_description_file(run_description)));
   RETURN_IF_ERROR(sync_path(directory));
   if (is_new) {
     fs::rename(staging_path_, path_);

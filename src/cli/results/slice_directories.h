@@ -30,11 +30,15 @@ class SliceDirectories {
   Result<void> commit(const nlohmann::json& run_description, const std::string& partial_label);
 
  private:
-  SliceDirectories(std::filesystem::path path, std::filesystem::path staging_path, bool is_exclusive)
-      : path_(std::move(path)), staging_path_(std::move(staging_path)), is_exclusive_(is_exclusive) {}
+  SliceDirectories(std::filesystem::path path, std::filesystem::path staging_path,
+                   bool is_exclusive)
+      : path_(std::move(path)),
+        staging_path_(std::move(staging_path)),
+        is_exclusive_(is_exclusive) {}
 
   Result<void> commit_slice(const std::filesystem::path& staged_path) const;
-  void replace_entry(const std::filesystem::path& source, const std::filesystem::path& target) const;
+  void replace_entry(const std::filesystem::path& source,
+                     const std::filesystem::path& target) const;
 
   const std::filesystem::path path_;
   const std::filesystem::path staging_path_;

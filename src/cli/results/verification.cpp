@@ -1,5 +1,6 @@
 #include "cli/results/verification.h"
 
+#include "cli/results/command_run.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
@@ -14,7 +15,6 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/state_variables.h"
-#include "cli/results/command_run.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {

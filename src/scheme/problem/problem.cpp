@@ -52,14 +52,15 @@ Result<void> validate_command_problem(const pb::Problem& problem) {
     return input.name() != "initial_state" || input.is_series();
   });
   const char* conflict =
-      has_other_input                ? "[model.inputs]; put its files into model.directory"
-      : problem.has_output_request() ? "[output]; list its files in model.outputs"
+      has_other_input                     ? "[model.inputs]; put its files into model.directory"
+      : problem.has_output_request()      ? "[output]; list its files in model.outputs"
       : !problem.scheme_options().empty() ? "[scheme], because its slices run in sequence"
       : !problem.variable_tolerances().empty() ? "[tolerances], because its result is exact"
-      : model.name() == "ocean-heat" ? "model.name=ocean-heat, which is built in"
+      : model.name() == "ocean-heat"           ? "model.name=ocean-heat, which is built in"
                                                : nullptr;
   if (conflict == nullptr) return {};
-  return make_error(ErrorCode::kInvalidArgument, "a job with model.command cannot have {}", conflict);
+  return make_error(ErrorCode::kInvalidArgument, "a job with model.command cannot have {}",
+                    conflict);
 }
 
 Result<void> validate_input(const pb::ModelInput& input) {

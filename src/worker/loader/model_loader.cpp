@@ -41,8 +41,8 @@ Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
   const Result<UnpackedBundle> bundle = BundleCache(cache_directory).open(key.first);
   RETURN_IF_ERROR(bundle);
   if (bundle->get_bundle().settings.is_command != specification.has_command()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the bundle of model.name={} {} model.command", specification.name(),
+    return make_error(ErrorCode::kInvalidArgument, "the bundle of model.name={} {} model.command",
+                      specification.name(),
                       specification.has_command() ? "was not created for a job with" : "requires");
   }
   return images[key] = make_model_image(*bundle, isolation);

@@ -6,8 +6,8 @@
 #include <filesystem>
 
 #include "common/result.h"
-#include "scheme/scheme.pb.h"
 #include "host/isolation.h"
+#include "scheme/scheme.pb.h"
 
 namespace parareal {
 
