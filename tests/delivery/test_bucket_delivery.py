@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from support.command_models import COUNTER_SCRIPT, read_files, write_counter_job
 from support.harness import SMALL_JOB, Cluster, wait_until
 from support.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server, start_s3_server
 from support.stores import (
@@ -96,3 +97,16 @@ def test_delivers_after_all_compute_nodes_are_lost(cluster: Cluster, server: S3S
         server.process.send_signal(signal.SIGCONT)
     url = wait_for_delivery(cluster, run_id, "delivered")["url"]
     assert_equal_to_fetch(cluster, run_id, url, server)
+
+
+def test_bucket_has_the_files_of_a_command_model(
+    cluster: Cluster, server: S3Server, tmp_path: Path
+) -> None:
+    # The first file needs two parts, and the second has no bytes.
+    script = COUNTER_SCRIPT + "seq {{end_step}} 3000000 > sum_large.txt; : > 'sum_e m+pty.txt'\n"
+    job_path = write_counter_job(tmp_path / "job.toml", {}, script, slices=2, deliver_to="archive")
+    (tmp_path / "counter/command.bundle.toml").write_text('programs = ["seq"]')
+    run_id = cluster.submit(job_path)
+    url = wait_for_delivery(cluster, run_id, "delivered")["url"]
+    cluster.run("fetch", run_id, "--raw", tmp_path / "fetched")
+    assert read_files(server.download_directory(url, tmp_path)) == read_files(tmp_path / "fetched")

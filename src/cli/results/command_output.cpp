@@ -55,11 +55,11 @@ Result<void> CommandOutput::select_slices() {
     const int64_t slice_end_index = first_step_index + step_count;
     const int64_t end_step_index = steps.step_index.value_or(slice_end_index);
     if (end_step_index <= first_step_index || end_step_index > slice_end_index) continue;
-    const bool is_selected =
-        end_step_index % steps.step_interval.value_or(1) == 0 || &slice == &slices_.back();
-    selection_.push_back({index, end_step_index,
-                          steps.step_index || (is_selected && slice.has_state), has_directories});
-    if (selection_.back().needs_state) last_state_index_ = index;
+    const bool is_multiple = end_step_index % steps.step_interval.value_or(1) == 0;
+    const bool needs_state =
+        steps.step_index || &slice == &slices_.back() || (is_multiple && slice.has_state);
+    selection_.push_back({index, end_step_index, needs_state, has_directories});
+    if (needs_state) last_state_index_ = index;
   }
   if (last_state_index_ < 0 && (steps.step_index || !options_.restart_path.empty())) {
     return make_error(ErrorCode::kConflict,

@@ -14,10 +14,6 @@ using nlohmann::json;
 // Each thread has the archives of one slice under TMPDIR.
 constexpr int kDownloadThreadCount = 4;
 
-bool has_state(const SavedResult& result, int slice_index) {
-  return slice_index < std::ssize(result.get_slices());
-}
-
 Result<TemporaryBlob> download_state(const SavedResult& result, int slice_index) {
   if (slice_index < 0) return load_initial_archive(result.get_job());
   const SavedSlice& slice = result.get_slices()[slice_index];
@@ -54,7 +50,7 @@ Result<SolvedSlice> regenerate_slice(const SavedResult& result, int slice_index,
   const Result<CommandSolver> solver = create_command_solver(result.get_job());
   RETURN_IF_ERROR(solver);
   int first_index = slice_index;
-  while (first_index > 0 && !has_state(result, first_index - 1)) --first_index;
+  while (first_index > 0 && !result.has_output(first_index - 1)) --first_index;
   Result<TemporaryBlob> state = download_state(result, first_index - 1);
   RETURN_IF_ERROR(state);
   // The last of these launches shows that this host reproduces the run.
@@ -74,7 +70,7 @@ Result<SolvedSlice> regenerate_slice(const SavedResult& result, int slice_index,
 Result<void> write_selected_slice(const SavedResult& result, int slice_index,
                                   const SelectedSlice& selected, CommandOutput& output) {
   if (selected.end_step_index != get_end_step_index(result.get_job().get_problem(), slice_index) ||
-      (selected.needs_state && !has_state(result, slice_index))) {
+      (selected.needs_state && !result.has_output(slice_index))) {
     const Result<SolvedSlice> slice =
         regenerate_slice(result, slice_index, selected.end_step_index);
     RETURN_IF_ERROR(slice);
@@ -96,7 +92,7 @@ Result<void> check_stored_bytes(const SavedResult& result, int slice_index) {
   const SavedSlice& slice = result.get_slices()[slice_index];
   const auto discard_chunk = [](int64_t, std::span<const std::byte>) { return check_interrupt(); };
   const RemoteRun& run = result.get_run();
-  if (has_state(result, slice_index))
+  if (result.has_output(slice_index))
     RETURN_IF_ERROR(run.stream_blob(slice.certificate.output(), discard_chunk, slice.holder_urls));
   if (!slice.certificate.has_diagnostics()) return {};
   return run.stream_blob(slice.certificate.diagnostics(), discard_chunk,
@@ -112,7 +108,7 @@ Result<json> fetch_command_result(std::span<const SavedResult> results,
   json earlier_runs = json::array();
   for (const SavedResult& result : results) {
     for (int index = 0; index < std::ssize(result.get_slices()); ++index) {
-      slices.push_back({&result.get_job().job, index, has_state(result, index)});
+      slices.push_back({&result.get_job().job, index, result.has_output(index)});
       slice_results.push_back(&result);
     }
     earlier_runs.push_back(format_run_description(result.get_job().job, result.get_run().get_id(),

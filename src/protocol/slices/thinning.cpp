@@ -15,7 +15,8 @@ constexpr std::string_view kReleaseDescription = " was released by keep_every_sl
 bool is_thinned_early(const pb::Job& job) {
   const pb::OutputRequest& output = job.problem().output_request();
   return requests_thinning(job) && get_method(job.problem()) == Method::kSequential &&
-         (job.deliver_to().empty() || output.has_means() || output.has_snapshots());
+         (job.deliver_to().empty() || output.has_means() || output.has_snapshots() ||
+          job.problem().model().has_command());
 }
 
 bool is_output_released(const pb::Job& job, int thinned_slice_count, int slice_index) {
