@@ -464,6 +464,7 @@ paths:
                   description: >
                     How the inputs were read, in sections of text. Results include it. It is not part
                     of the job, so a repeated submission keeps the first one.
+                ensemble: { $ref: "#/components/schemas/EnsembleMember" }
                 job: { $ref: "#/components/schemas/Job" }
       responses:
         "200":
@@ -486,6 +487,29 @@ paths:
           in: query
           description: 1 adds `activity`.
           schema: { type: integer, enum: [0, 1] }
+      responses:
+        "200":
+          description: The run.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateRun
+      x-access: owner
+      summary: Changes a run's priority, deadline or retention, durably.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                priority: { $ref: "#/components/schemas/Priority" }
+                deadline: { type: [string, "null"], description: As in the job; null removes it. }
+                retention_days:
+                  type: [number, "null"]
+                  description: Counted from the run's end; null keeps the run until it is deleted.
+                expected_control_version: { $ref: "#/components/schemas/ExpectedControlVersion" }
       responses:
         "200":
           description: The run.
@@ -517,6 +541,58 @@ paths:
       responses:
         "200":
           description: The run, with its outcome.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/hold:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    post:
+      operationId: holdRun
+      x-access: owner
+      summary: Frees a run's slots, and keeps its saved slices. It has no effect on a run that has ended.
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/HoldRequest" } } }
+      responses:
+        "200":
+          description: The run.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/release:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    post:
+      operationId: releaseRun
+      x-access: owner
+      summary: Lets a held run continue from its saved slices.
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/HoldRequest" } } }
+      responses:
+        "200":
+          description: The run.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/retry:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    post:
+      operationId: retryRun
+      x-access: owner
+      summary: Makes a new run of a failed or cancelled one, which reuses its saved slices.
+      description: >
+        Also retries the continuations that waited for the run, recursively. Repeating the request
+        gives the same runs. Any other run gets 409.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                request_id:
+                  { type: string, minLength: 1, maxLength: 256, description: "Default: retry/{run_id}." }
+      responses:
+        "200":
+          description: The new run, with `continuations` and `warnings`.
           content: { application/json: { schema: { $ref: "#/components/schemas/Run" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/runs/{run_id}/model:
@@ -997,6 +1073,28 @@ components:
           properties:
             step_cost_us: { type: number, minimum: 0, maximum: 3600000000, default: 0 }
             mode: { enum: [spin, sleep], default: spin }
+    ExpectedControlVersion:
+      type: integer
+      minimum: 0
+      description: >
+        The run's `control_version`, as just read. With it, a delayed or repeated request cannot undo
+        a later change: it gets 409 unless the run has its values.
+    HoldRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        expected_control_version: { $ref: "#/components/schemas/ExpectedControlVersion" }
+    EnsembleMember:
+      description: A run's position in an ensemble. It is not part of the job.
+      type: object
+      required: [ensemble_id, member_index, member_count]
+      additionalProperties: false
+      properties:
+        ensemble_id: { $ref: "#/components/schemas/RunId", description: Chosen by the client, for all members. }
+        name: { type: string, maxLength: 200, description: Of the ensemble. }
+        member_index: { type: integer, minimum: 0 }
+        member_count: { type: integer, minimum: 1, maximum: 1000000 }
+        settings: { type: object, description: "What distinguishes the member, in at most 16 KiB." }
     Run:
       type: object
       required:
@@ -1012,6 +1110,17 @@ components:
         submitted_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         deadline: { type: string, description: "The run's deadline, as a time stamp in UTC." }
         deadline_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        retention_days: { type: number, description: Absent if the run is kept until it is deleted. }
+        held: { const: true, description: Present while the run is held. Its state is then queued. }
+        control_version: { type: integer, description: "The number of its updates, holds and releases." }
+        ensemble: { $ref: "#/components/schemas/EnsembleMember" }
+        retried_run_id: { $ref: "#/components/schemas/RunId", description: Of a retry. }
+        retry_count: { type: integer, description: "1 for a run's retry, 2 for the retry of that." }
+        reused_slice_count: { type: integer, description: The slices that a retry takes over. Absent if 0. }
+        continuations:
+          description: In the answer to a retry, the continuations that it has requeued.
+          type: array
+          items: { $ref: "#/components/schemas/Run" }
         last_saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         finished_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         expected_finish_at_ms:

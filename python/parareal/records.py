@@ -1,11 +1,12 @@
 """Typed forms of the API's answers."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Literal, Self
 
 RunState = Literal["queued", "running", "complete", "failed", "cancelled", "unavailable"]
+Priority = Literal["low", "normal", "urgent"]
 FINAL_STATES = ("complete", "failed", "cancelled")
 TokenRole = Literal["viewer", "analyst", "operator"]
 
@@ -41,6 +42,27 @@ class Delivery:
 
 
 @dataclass(frozen=True, slots=True)
+class EnsembleMember:
+    """A run's position in an ensemble."""
+
+    ensemble_id: str
+    name: str
+    """Of the ensemble."""
+    member_index: int
+    settings: Mapping[str, Any] = field(hash=False)
+    """The member's entries of `ensemble.values` and its perturbation, by dotted key."""
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            ensemble_id=document["ensemble_id"],
+            name=document["name"],
+            member_index=document["member_index"],
+            settings=document.get("settings", {}),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class RunStatus:
     """A run at one moment. In the state "unavailable", only `run_id` is meaningful."""
 
@@ -62,6 +84,13 @@ class RunStatus:
     delivery: Delivery | None = None
     thinned: bool = False
     """Whether all states that the job's keep_every_slices omits are released."""
+    priority: Priority = "normal"
+    retention_days: float | None = None
+    is_held: bool = False
+    """The state of a held run is "queued"."""
+    retried_run_id: str | None = None
+    reused_slice_count: int = 0
+    ensemble: EnsembleMember | None = None
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -82,6 +111,14 @@ class RunStatus:
             error_message=error.get("message"),
             delivery=Delivery.parse_json(document["delivery"]) if "delivery" in document else None,
             thinned=document.get("thinned", False),
+            priority=document.get("priority", "normal"),
+            retention_days=document.get("retention_days"),
+            is_held=document.get("held", False),
+            retried_run_id=document.get("retried_run_id"),
+            reused_slice_count=document.get("reused_slice_count", 0),
+            ensemble=(
+                EnsembleMember.parse_json(document["ensemble"]) if "ensemble" in document else None
+            ),
         )
 
 

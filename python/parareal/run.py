@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import datetime
+import json
 import math
 import os
 import time
@@ -15,16 +17,21 @@ from urllib.parse import quote
 
 from parareal._certificates import CertificateChecker, check_problem
 from parareal._executable import Executable
+from parareal._jobs import format_deadline
 from parareal._transport import Transport
-from parareal.errors import RefusedError, RunFailedError
-from parareal.records import FINAL_STATES, AcceptedSlice, Delivery, RunStatus
+from parareal._warnings import warn_caller
+from parareal.errors import RefusedError, RunFailedError, SubmissionWarning
+from parareal.records import FINAL_STATES, AcceptedSlice, Delivery, Priority, RunStatus
 
 if TYPE_CHECKING:
     import xarray
 
 _LONG_POLL_S = 10.0
 _PREFETCH_COUNT = 4
+# A retry copies the job's inputs, and requeues its continuations.
+_RETRY_TIMEOUT_S = 280.0
 
+Deadline = datetime.datetime | datetime.time | datetime.timedelta | str
 Series = Literal["means", "snapshots", "states"]
 Region = Mapping[str, float | Sequence[float]]
 
@@ -274,6 +281,47 @@ class Run:
             )
         )
 
+    def update(
+        self,
+        *,
+        priority: Priority | None = None,
+        deadline: Deadline | Literal["none"] | None = None,
+        retention_days: float | Literal["none"] | None = None,
+    ) -> RunStatus:
+        """Changes the given job keys durably. "none" removes a deadline or a retention period."""
+        values = {
+            "priority": priority,
+            "deadline": format_deadline(deadline),
+            "retention_days": retention_days,
+        }
+        change = {
+            key: None if value == "none" else value
+            for key, value in values.items()
+            if value is not None
+        }
+        return self._change_control("PATCH", self._target, change)
+
+    def hold(self) -> RunStatus:
+        """Frees the run's slots until `release`, and keeps its saved slices."""
+        return self._change_control("POST", f"{self._target}/hold", {})
+
+    def release(self) -> RunStatus:
+        return self._change_control("POST", f"{self._target}/release", {})
+
+    def retry(self, *, request_id: str | None = None) -> Run:
+        """Returns a new run of this failed or cancelled one, which reuses its saved slices.
+
+        The continuations that waited for this run are requeued too. Repeating the call returns the
+        same run, unless `request_id` differs.
+        """
+        body = json.dumps({} if request_id is None else {"request_id": request_id}).encode()
+        answer = self._transport.request_json(
+            "POST", f"{self._target}/retry", body, extra_timeout_s=_RETRY_TIMEOUT_S
+        )
+        for message in answer["warnings"]:
+            warn_caller(message, SubmissionWarning)
+        return Run(answer["run_id"], self._transport, self._executable)
+
     def cancel(self) -> RunStatus:
         """Returns the outcome, which is not "cancelled" if the run had already ended."""
         # A delayed request for an unknown run could cancel one that is submitted later.
@@ -295,6 +343,12 @@ class Run:
         interval: int = self._details.get("keep_every_slices", 1)
         return end_index % interval == 0 or end_index == int(self._details["slice_count"])
 
+    def _change_control(self, method: str, target: str, change: Mapping[str, object]) -> RunStatus:
+        # With the version, an attempt that a node executes late cannot undo a later change.
+        version = self._transport.request_json("GET", self._target)["control_version"]
+        body = json.dumps({**change, "expected_control_version": version}).encode()
+        return RunStatus.parse_json(self._transport.request_json(method, target, body))
+
     def _iterate_batches(
         self, first_slice_index: int, timeout_s: float | None
     ) -> Iterator[list[AcceptedSlice]]:
@@ -307,7 +361,7 @@ class Run:
             answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
             is_last_answer = time.monotonic() >= deadline
             # The problem of a queued run is provisional.
-            if answer["state"] != "queued":
+            if answer["state"] != "queued" or answer["slices"]:
                 checker = checker or CertificateChecker(self._details, self._download_input)
                 for entry in answer["slices"]:
                     checker.check_next(entry)

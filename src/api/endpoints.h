@@ -52,6 +52,10 @@ Endpoint get_registered_model, attach_model;
 // run_endpoints.cpp
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 Result<std::string> get_run_id(const Request& request);
+// control_endpoints.cpp
+Endpoint update_run, hold_run, release_run;
+// retry_endpoint.cpp
+Endpoint retry_run;
 // delivery_endpoints.cpp
 Endpoint get_delivery;
 // node_endpoints.cpp

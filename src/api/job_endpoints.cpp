@@ -11,6 +11,7 @@
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/run_id.h"
+#include "job/ensemble_json.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
@@ -229,12 +230,15 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   const json* document = reader.get_value("job");
   if (document == nullptr) reader.refuse_value("job", "an object");
   const std::vector<std::string> report = read_input_report(reader);
+  std::optional<pb::EnsembleMember> member;
+  if (reader.get_value("ensemble")) member = read_ensemble_member(reader.get_object("ensemble"));
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
   job->set_owner(request.principal.assign_owner(job->owner()));
   job->set_overrides_digest(overrides_digest);
+  if (member) *job->mutable_ensemble() = *member;
   job->mutable_input_report()->Assign(report.begin(), report.end());
 
   const auto handle_job = [&service, request_id, respond](const pb::Job& resolved_job) {

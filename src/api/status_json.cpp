@@ -7,6 +7,7 @@
 #include "job/bundle_json.h"
 #include "job/certificate_json.h"
 #include "job/deadline.h"
+#include "job/ensemble_json.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "protocol/core/node_config.h"
@@ -84,8 +85,21 @@ bool is_active(const pb::RunStatus& run) {
 
 std::string_view format_run_state(const pb::RunStatus& run) {
   if (run.is_unavailable()) return "unavailable";
-  if (run.is_queued()) return "queued";
+  if (run.is_queued() || run.control().is_held()) return "queued";
   return get_choice_name(kRunStateNames, run.state());
+}
+
+void format_run_control(const pb::RunStatus& run, json& document) {
+  document["control_version"] = run.control().version();
+  if (run.control().is_held()) document["held"] = true;
+  if (run.control().retention_days() > 0)
+    document["retention_days"] = run.control().retention_days();
+  if (run.has_ensemble()) document["ensemble"] = format_ensemble_member(run.ensemble());
+  if (!run.has_retry_source()) return;
+  document.update({{"retried_run_id", run.retry_source().run_id()},
+                   {"retry_count", run.retry_source().retry_count()}});
+  if (run.retry_source().reused_slice_count() > 0)
+    document["reused_slice_count"] = run.retry_source().reused_slice_count();
 }
 
 json format_run(const pb::RunStatus& run) {
@@ -108,6 +122,7 @@ json format_run(const pb::RunStatus& run) {
     document["deadline"] = format_deadline(run.deadline_at_ms());
     document["deadline_at_ms"] = run.deadline_at_ms();
   }
+  format_run_control(run, document);
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
   if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();

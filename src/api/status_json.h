@@ -19,6 +19,8 @@ bool is_active(const pb::RunStatus& run);
 std::string_view format_run_state(const pb::RunStatus& run);
 
 // The fields that every answer about a run has.
+// Adds what `update`, `hold`, `retry` and an ensemble contribute to a run's status.
+void format_run_control(const pb::RunStatus& run, nlohmann::json& document);
 nlohmann::json format_run(const pb::RunStatus& run);
 nlohmann::json format_delivery(const pb::RunStatus& run);
 // The fields that describe `job`, which is complete.

@@ -68,7 +68,7 @@ void Workload::refresh_cache(const std::function<void()>& callback) {
 
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
-  if (!is_active(run)) {
+  if (!is_active(run) || run.control().is_held()) {
     active_runs_.erase(run.run_id());
     return;
   }
@@ -80,6 +80,9 @@ void Workload::record_run(const pb::RunStatus& run) {
   }
   ActiveRun& active_run = active_runs_[run.run_id()];
   if (run.has_job()) active_run.input.job = run.job();
+  active_run.input.job.set_priority(run.priority());
+  active_run.input.job.set_deadline_at_ms(run.deadline_at_ms());
+  active_run.input.job.set_is_deadline_infeasible(run.is_deadline_infeasible());
   active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
   active_run.input.accepted_count = run.accepted_count();
@@ -190,8 +193,9 @@ void Workload::record_run_list(const pb::ClientResponse& list,
     record_run(run);
     const auto entry = active_runs_.find(run.run_id());
     // The job of a queued run is replaced when it starts.
-    if (is_active(run) && (entry == active_runs_.end() ||
-                           entry->second.input.job.awaits_predecessor() != run.is_queued())) {
+    if (is_active(run) && !run.control().is_held() &&
+        (entry == active_runs_.end() ||
+         entry->second.input.job.awaits_predecessor() != run.is_queued())) {
       ids_without_job.push_back(run.run_id());
     }
   }

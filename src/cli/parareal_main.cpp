@@ -14,8 +14,7 @@ void add_commands(Command& root) {
   add_status_command(root);
   add_list_command(root);
   add_wait_command(root);
-  add_cancel_command(root);
-  add_delete_command(root);
+  add_control_commands(root);
   add_fetch_command(root);
   add_verify_command(root);
   add_serial_command(root);

@@ -260,13 +260,11 @@ Result<pb::Job> parse_job(const json& document) {
   pb::Job job;
   job.set_name(reader.get_text("name", kMaxNameSizeBytes, ""));
   read_problem(reader, *job.mutable_problem());
-  job.set_priority(static_cast<pb::Priority>(
-      reader.get_choice("priority", kPriorityNames, pb::PRIORITY_NORMAL)));
+  job.set_priority(read_priority(reader));
   job.set_deadline_at_ms(read_deadline_at_ms(reader));
   job.set_owner(reader.get_text("owner", kMaxNameSizeBytes, ""));
   // An explicit 0 is refused: in a pb::Job it means "keep", the opposite of what it reads as.
-  job.set_retention_days(
-      reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0));
+  job.set_retention_days(read_retention_days(reader));
   job.set_deliver_to(read_delivery_target(reader));
   job.set_keep_every_slices(
       static_cast<int>(reader.get_integer("keep_every_slices", 1, kMaxSliceCount, 0)));
@@ -356,6 +354,15 @@ bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLit
   } catch (const boost::algorithm::hex_decode_error&) {
     return false;
   }
+}
+
+pb::Priority read_priority(JsonReader& reader) {
+  return static_cast<pb::Priority>(
+      reader.get_choice("priority", kPriorityNames, pb::PRIORITY_NORMAL));
+}
+
+double read_retention_days(JsonReader& reader) {
+  return reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0);
 }
 
 std::string_view format_priority(pb::Priority priority) {

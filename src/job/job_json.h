@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "job/json_reader.h"
 #include "protocol/job.pb.h"
 
 namespace parareal {
@@ -26,5 +27,8 @@ nlohmann::json format_submittable_job(pb::Job job);
 bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLite& message);
 
 std::string_view format_priority(pb::Priority priority);
+// These read the job keys that `update` changes too, or their defaults.
+pb::Priority read_priority(JsonReader& reader);
+double read_retention_days(JsonReader& reader);
 
 }  // namespace parareal

@@ -39,6 +39,27 @@ pb::ClientRequest make_delete_request(const std::string& run_id) {
   return request;
 }
 
+pb::ClientRequest make_update_request(const std::string& run_id, const pb::RunControl& change) {
+  pb::ClientRequest request;
+  request.mutable_update_run()->set_run_id(run_id);
+  *request.mutable_update_run()->mutable_control() = change;
+  return request;
+}
+
+pb::ClientRequest make_hold_request(const pb::RunStatus& run, bool is_held) {
+  pb::RunControl change;
+  change.set_version(run.control().version());
+  change.set_is_held(is_held);
+  return make_update_request(run.run_id(), change);
+}
+
+pb::ClientRequest make_retry_request(const std::string& run_id) {
+  pb::ClientRequest request;
+  request.mutable_retry_run()->set_run_id(run_id);
+  request.mutable_retry_run()->set_request_id(format_retry_request_id(run_id));
+  return request;
+}
+
 pb::ClientRequest make_fetch_request(const std::string& run_id, const std::string& digest) {
   pb::ClientRequest request;
   request.mutable_fetch_blob()->set_run_id(run_id);
@@ -101,6 +122,10 @@ std::string get_request_run_id(const pb::ClientRequest& request) {
       return request.cancel_run().run_id();
     case pb::ClientRequest::kDeleteRun:
       return request.delete_run().run_id();
+    case pb::ClientRequest::kUpdateRun:
+      return request.update_run().run_id();
+    case pb::ClientRequest::kRetryRun:
+      return compute_run_id(request.retry_run().request_id());
     case pb::ClientRequest::kFetchBlob:
       return request.fetch_blob().run_id();
     default:

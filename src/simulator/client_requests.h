@@ -15,6 +15,10 @@ pb::ClientRequest make_get_request(const std::string& run_id, int first_slice_in
 pb::ClientRequest make_list_request(const std::string& referenced_node_name = "");
 pb::ClientRequest make_cancel_request(const std::string& run_id);
 pb::ClientRequest make_delete_request(const std::string& run_id);
+pb::ClientRequest make_update_request(const std::string& run_id, const pb::RunControl& change);
+pb::ClientRequest make_hold_request(const pb::RunStatus& run, bool is_held);
+// With the default request ID.
+pb::ClientRequest make_retry_request(const std::string& run_id);
 pb::ClientRequest make_fetch_request(const std::string& run_id, const std::string& digest);
 pb::ClientRequest make_cluster_request();
 pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode mode);

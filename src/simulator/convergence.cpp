@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/blobs/blob_table.h"
 #include "protocol/placement/settled_roster.h"
 #include "protocol/record/record_state.h"
 #include "protocol/slices/saved_blobs.h"
@@ -134,7 +135,8 @@ std::string find_pending_repair(SimulatedCluster& cluster, const std::string& ru
   const pb::ClientResponse response = cluster.execute_request(request);
   if (response.error_code() != 0) return "";
   const pb::RunStatus& status = response.run();
-  if (status.job().retention_days() > 0 && status.job().retention_days() < kLongRetentionDays) {
+  if (status.control().retention_days() > 0 &&
+      status.control().retention_days() < kLongRetentionDays) {
     return fmt::format("run {} does not expire", run_id);
   }
   if (status.degraded_slice_count() > 0) return fmt::format("run {} stays degraded", run_id);
@@ -167,6 +169,7 @@ std::string find_unlisted_run(SimulatedCluster& cluster) {
   const pb::ClientResponse list = cluster.execute_request(make_list_request());
   for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
     const auto status = std::ranges::find(list.runs(), run_id, &pb::RunStatus::run_id);
+    if (run.is_retry && !run.knowledge.is_known) continue;
     if (!run.may_be_deleted && !cluster.get_checker().may_be_lost(run_id) &&
         (status == list.runs().end() || status->is_unavailable())) {
       return fmt::format("run {} is not listed", run_id);
@@ -190,6 +193,21 @@ std::set<Digest> get_saved_digests(const HistoryChecker& checker) {
   return digests;
 }
 
+// The checkpoints that the node keeps for the retry of a failed or cancelled run.
+std::set<Digest> list_retained_checkpoints(const HistoryChecker& checker, SimulatedNode& node) {
+  std::set<Digest> digests;
+  for (const auto& pin :
+       load_messages<pb::StoredPin>(node.get_disk().get_stored_state(), kPinKeyPrefix)) {
+    const auto run = checker.get_runs().find(pin.run_id());
+    if (pin.expiry_saved_count() == 0 || run == checker.get_runs().end()) continue;
+    const RunKnowledge& knowledge = run->second.knowledge;
+    if (!knowledge.is_deleted &&
+        (knowledge.state == pb::RUN_STATE_FAILED || knowledge.state == pb::RUN_STATE_CANCELLED))
+      digests.insert(pin.digest());
+  }
+  return digests;
+}
+
 // Uploaded inputs are exempt: they are kept for a fixed time whether or not a run refers to them.
 std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_digests) {
   const Instant oldest_allowed_time =
@@ -203,8 +221,10 @@ std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_d
     if (node.get_oldest_request_time().value_or(Instant::max()) < oldest_allowed_time) {
       return node.get_name() + " never answers a request";
     }
+    std::set<Digest> kept_digests = list_retained_checkpoints(cluster.get_checker(), node);
+    kept_digests.insert(saved_digests.begin(), saved_digests.end());
     for (const auto& [digest, blob] : node.get_disk().get_image().blobs) {
-      if ((node.is_compute_node() || !saved_digests.contains(digest)) &&
+      if ((node.is_compute_node() || !kept_digests.contains(digest)) &&
           !cluster.get_checker().is_input_blob(digest)) {
         return fmt::format("{} keeps blob {}", node.get_name(), ShortDigest{digest});
       }

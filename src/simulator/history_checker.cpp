@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/run_id.h"
 #include "protocol/membership/membership.h"
 #include "protocol/node.h"
 #include "protocol/record/record_state.h"
@@ -26,6 +27,8 @@ RunKnowledge get_knowledge(const KnowledgeSnapshot& snapshot, const std::string&
 bool is_lost_record(const pb::RunStatus& status) {
   return status.state() == pb::RUN_STATE_FAILED && status.problem_digest().empty();
 }
+
+bool is_short_retention(double days) { return days > 0 && days < kLongRetentionDays; }
 
 bool has_problem(const pb::RunStatus& status, const ReferenceRun* reference) {
   return reference != nullptr && status.problem_digest() == reference->get_problem_digest();
@@ -96,8 +99,7 @@ KnowledgeSnapshot HistoryChecker::record_request(const pb::ClientRequest& reques
     const ReferenceRun* reference = &references_.get_reference(request.submit().job().problem());
     if (std::ranges::count(run.candidates, reference) == 0) run.candidates.push_back(reference);
     run.serialized_jobs.insert(request.submit().job().SerializeAsString());
-    const double retention_days = request.submit().job().retention_days();
-    run.may_be_deleted |= retention_days > 0 && retention_days < kLongRetentionDays;
+    if (is_short_retention(request.submit().job().retention_days())) record_short_retention(run_id);
     if (request.submit().job().awaits_predecessor() && run.provisional_reference == nullptr) {
       run.predecessor_run_id = request.submit().job().predecessor_run_id();
       run.provisional_reference = reference;
@@ -113,7 +115,82 @@ KnowledgeSnapshot HistoryChecker::record_request(const pb::ClientRequest& reques
   run.may_be_cancelled |= request.has_cancel_run() || request.has_delete_run() ||
                           !request.submit().job().data_set_ids().empty();
   run.may_be_deleted |= request.has_delete_run();
+  run.has_delete_request |= request.has_delete_run();
+  if (request.has_update_run()) {
+    const pb::RunControl& change = request.update_run().control();
+    run.controls.record_request(change);
+    if (is_short_retention(change.retention_days()) &&
+        (change.version() >= run.knowledge.control_version || may_be_lost(run_id)))
+      record_short_retention(run_id);
+  }
+  if (request.has_retry_run()) {
+    record_retry(request.retry_run(), run);
+    snapshot[request.retry_run().run_id()] = runs_[request.retry_run().run_id()].knowledge;
+  }
   return snapshot;
+}
+
+void HistoryChecker::record_short_retention(const std::string& run_id) {
+  RunHistory& run = runs_[run_id];
+  run.may_be_deleted = run.has_had_short_retention = true;
+  const auto retry = runs_.find(compute_run_id(format_retry_request_id(run_id)));
+  if (retry != runs_.end() && !retry->second.knowledge.is_known)
+    record_short_retention(retry->first);
+}
+
+void HistoryChecker::record_retry(const pb::ClientRequest::RetryRun& request, RunHistory& retry) {
+  if (std::exchange(retry.is_retry, true)) return;
+  const RunHistory& source = runs_[request.run_id()];
+  retry.candidates = source.candidates;
+  retry.provisional_reference = source.provisional_reference;
+  retry.started_reference = source.started_reference;
+  retry.has_had_short_retention = source.has_had_short_retention;
+  retry.may_be_deleted |= source.has_had_short_retention;
+}
+
+void HistoryChecker::require_control(const std::string& run_id, const std::string& violation) {
+  loop_.require(violation.empty() || may_be_lost(run_id), "control: run {}: {}", run_id, violation);
+}
+
+void HistoryChecker::check_update(const pb::RunControl& change, const pb::RunStatus& status) {
+  RunHistory& run = runs_[status.run_id()];
+  require_control(status.run_id(), run.controls.check_acknowledgement(change, status));
+  // From now on, an expiry by an earlier retention is a violation.
+  if (!is_short_retention(status.control().retention_days()) && !run.has_delete_request &&
+      !may_be_lost(status.run_id()) &&
+      !run.controls.may_shorten_retention(status.control().version(), kLongRetentionDays)) {
+    run.may_be_deleted = false;
+  }
+}
+
+void HistoryChecker::check_retry(const pb::ClientRequest::RetryRun& request,
+                                 const KnowledgeSnapshot& snapshot,
+                                 const pb::ClientResponse& response) {
+  const std::string run_id = compute_run_id(request.request_id());
+  if (may_be_lost(run_id) || may_be_lost(request.run_id())) return;
+  const RunHistory& source = runs_[request.run_id()];
+  const RunKnowledge earlier = get_knowledge(snapshot, request.run_id());
+  if (response.error_code() == 0) {
+    const pb::RetrySource& retry = response.run().retry_source();
+    const bool reuses_all_slices =
+        earlier.state == pb::RUN_STATE_RUNNING || get_knowledge(snapshot, run_id).is_known ||
+        source.has_split_mismatch || retry.reused_slice_count() >= earlier.accepted_count;
+    loop_.require(retry.run_id() == request.run_id() && reuses_all_slices &&
+                      source.knowledge.state != pb::RUN_STATE_COMPLETE,
+                  "retry: run {} reuses {} slices of run {}, which has {} and is {}", run_id,
+                  retry.reused_slice_count(), request.run_id(), earlier.accepted_count,
+                  pb::RunState_Name(source.knowledge.state));
+    return;
+  }
+  const bool has_source_cause = has_error(response, ErrorCode::kNotFound)
+                                    ? source.may_be_deleted || !earlier.is_known
+                                    : earlier.state == pb::RUN_STATE_RUNNING ||
+                                          earlier.state == pb::RUN_STATE_COMPLETE ||
+                                          source.reference == source.provisional_reference;
+  loop_.require(runs_[run_id].may_be_deleted ||
+                    (has_source_cause && !get_knowledge(snapshot, run_id).is_known),
+                "retry: run {} is refused without cause: {}", request.run_id(),
+                response.error_message());
 }
 
 void HistoryChecker::check_response(const pb::ClientRequest& request,
@@ -134,12 +211,16 @@ void HistoryChecker::check_response(const pb::ClientRequest& request,
     return;
   }
   if (request.has_delete_run()) runs_[run_id].knowledge.is_deleted = true;
-  if (!request.has_submit() && !request.has_get_run() && !request.has_cancel_run()) return;
+  if (!request.has_submit() && !request.has_get_run() && !request.has_cancel_run() &&
+      !request.has_update_run() && !request.has_retry_run())
+    return;
 
   loop_.require(status.run_id() == run_id, "answer: request for run {} is answered with run {}",
                 run_id, status.run_id());
   check_status(status, snapshot);
   if (loop_.get_violation() || is_lost_record(status)) return;
+  if (request.has_update_run()) check_update(request.update_run().control(), status);
+  if (request.has_retry_run()) check_retry(request.retry_run(), snapshot, response);
   if (request.has_submit()) {
     const ReferenceRun& submitted = references_.get_reference(request.submit().job().problem());
     const ReferenceRun* started = references_.find_started_reference(submitted.get_problem());
@@ -158,7 +239,10 @@ void HistoryChecker::check_error(const pb::ClientRequest& request,
                                  const pb::ClientResponse& response) {
   const std::string run_id = get_request_run_id(request);
   if (run_id.empty() || is_retryable(response) || may_be_lost(run_id)) return;
+  if (request.has_retry_run()) return check_retry(request.retry_run(), snapshot, response);
   const RunHistory& run = runs_[run_id];
+  if (request.has_update_run() && has_error(response, ErrorCode::kConflict))
+    return require_control(run_id, run.controls.check_conflict(request.update_run().control()));
   if (has_error(response, ErrorCode::kNotFound)) {
     return check_absence(run_id, get_knowledge(snapshot, run_id));
   }
@@ -196,6 +280,10 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
     return;
   }
   const RunKnowledge earlier = get_knowledge(snapshot, status.run_id());
+  require_control(status.run_id(), run.controls.check_status(status, earlier.control_version));
+  run.knowledge.control_version =
+      std::max(run.knowledge.control_version, status.control().version());
+  if (run.is_retry) run.predecessor_run_id = status.predecessor_run_id();
   const bool is_provisional = has_problem(status, run.provisional_reference);
   loop_.require(status.is_queued() == (is_provisional && status.state() == pb::RUN_STATE_RUNNING),
                 "answer: run {} has is_queued={} with is_provisional={}", status.run_id(),
@@ -210,6 +298,7 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
   if (!check_identity(status, run)) return;
   run.knowledge.has_left_queue = run.reference == run.started_reference;
   run.keep_every_slices = status.keep_every_slices();
+  run.reused_slice_count = status.retry_source().reused_slice_count();
   check_outcome(status, run);
   check_progress(status, earlier, run);
 }
@@ -384,7 +473,8 @@ bool HistoryChecker::may_be_released(const std::string& run_id, const Digest& di
       ++stored_count;
   }
   if (may_be_complete && is_thinnable(run_id, digest)) return true;
-  stored_count = std::min(stored_count, problem.slice_count());
+  // A retry takes over its source's releases before it has imported all slices.
+  stored_count = std::min(std::max(stored_count, run.reused_slice_count), problem.slice_count());
   if (get_method(problem) != Method::kSequential || stored_count < 3) return false;
   const auto& certificates = run.reference->get_certificates();
   return is_omitted_output(run, digest, stored_count) &&

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "protocol/state.pb.h"
+#include "simulator/control_history.h"
 #include "simulator/event_loop.h"
 #include "simulator/reference_run.h"
 #include "simulator/simulated_disk.h"
@@ -23,6 +24,7 @@ struct RunKnowledge {
   bool has_left_queue = false;  // A queued run has replaced its provisional problem.
   int accepted_count = 0;
   pb::RunState state = pb::RUN_STATE_RUNNING;
+  uint64_t control_version = 0;
 };
 
 // By run ID, at the time when a request was sent.
@@ -43,6 +45,11 @@ class HistoryChecker {
     int keep_every_slices = 0;  // As clients have seen it.
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
+    bool has_delete_request = false;
+    bool has_had_short_retention = false;  // Its retry may have inherited that.
+    bool is_retry = false;                 // A client may abandon the request that creates it.
+    ControlHistory controls;
+    int reused_slice_count = 0;
     // Several nodes were removed before its acknowledgement, perhaps most of its first holders.
     bool may_lack_first_holders = false;
     bool has_split_mismatch = false;
@@ -93,6 +100,12 @@ class HistoryChecker {
     const SimulatedDisk* disk;
   };
 
+  void record_short_retention(const std::string& run_id);
+  void record_retry(const pb::ClientRequest::RetryRun& request, RunHistory& retry);
+  void check_update(const pb::RunControl& change, const pb::RunStatus& status);
+  void check_retry(const pb::ClientRequest::RetryRun& request, const KnowledgeSnapshot& snapshot,
+                   const pb::ClientResponse& response);
+  void require_control(const std::string& run_id, const std::string& violation);
   void check_error(const pb::ClientRequest& request, const KnowledgeSnapshot& snapshot,
                    const pb::ClientResponse& response);
   void check_list(const KnowledgeSnapshot& snapshot, const pb::ClientResponse& response);

@@ -64,8 +64,7 @@ void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInject
   }
   cluster.wait_until_clear(
       [&] {
-        return workload.get_pending_count() == 0 ? ""
-                                                 : "a submit, cancel or delete is never answered";
+        return workload.get_pending_count() == 0 ? "" : "a submission or change is never answered";
       },
       kRequestTimeout);
   // In the other periods, clients poll during the recovery.

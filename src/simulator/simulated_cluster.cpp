@@ -150,6 +150,9 @@ pb::ClientResponse SimulatedCluster::wait_for_outcome(const std::string& run_id,
         if (response.error_code() != 0 || response.run().state() != pb::RUN_STATE_RUNNING) {
           return std::string();
         }
+        // A lost record may have gone back to a version before its release.
+        if (response.run().control().is_held() && checker_.may_be_lost(run_id))
+          execute_request(make_hold_request(response.run(), /*is_held=*/false));
         return fmt::format("run {} is stuck at accepted_count={} of {}", run_id,
                            response.run().accepted_count(), response.run().slice_count());
       },

@@ -1,5 +1,5 @@
-// Random clients. They submit, continue, poll, list, fetch, cancel and delete, on any node at any
-// time.
+// Random clients. They submit, continue, poll, list, fetch, update, hold, release, retry, cancel
+// and delete, on any node at any time.
 #pragma once
 
 #include "simulator/simulated_cluster.h"
@@ -20,7 +20,7 @@ class Workload {
   void start(Duration duration, Duration max_serial_time);
   // Submits `run_count` short runs, and returns once they have ended.
   void build_history(int64_t run_count);
-  // The submissions, cancels and deletes that are still being retried.
+  // The submissions and changes that are still being retried.
   int get_pending_count() const { return pending_count_; }
 
  private:
@@ -30,6 +30,13 @@ class Workload {
   void schedule_mutation(Duration delay, const pb::ClientRequest& request,
                          ResponseHandler on_answered);
   void schedule_run(Duration duration, const pb::Job& job);
+  void schedule_changes(Duration duration, const std::string& run_id);
+  pb::RunControl draw_change();
+  // Reads the run's control version, and applies `change` to it. After a conflict, it starts again.
+  void schedule_update(Duration delay, const std::string& run_id, const pb::RunControl& change,
+                       const Action& on_answered);
+  // Unlike a submission, it has no inputs to offer, so it may never succeed if they are lost.
+  void schedule_retry(Duration duration, const std::string& run_id, int attempt_count);
   void schedule_continuation(Duration duration, const pb::RunStatus& predecessor);
   void schedule_read(Duration max_gap);
   pb::ClientRequest draw_read_request();

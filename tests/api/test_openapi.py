@@ -132,7 +132,17 @@ def exercise_cancelled_run(api):
     assert run["expected_finish_at_ms"] > run["last_saved_at_ms"]
     assert run["node_reference_count"] > 0
     assert api.read_metrics("getClusterMetrics")[("parareal_cluster_runs", "running")] == 1
+    change = {"priority": "low", "deadline": "2100-01-01T07:00:00Z", "retention_days": 2}
+    assert api.call("updateRun", change, run_id=run_id).items() >= change.items()
+    api.call("updateRun", {}, run_id=run_id, expected_status=400)
+    assert api.call("holdRun", {"expected_control_version": 1}, run_id=run_id)["held"]
+    api.call("releaseRun", {"expected_control_version": 1}, run_id=run_id, expected_status=409)
+    assert "held" not in api.call("releaseRun", run_id=run_id)
+    api.call("retryRun", run_id=run_id, expected_status=409)
     assert api.call("cancelRun", run_id=run_id)["state"] == "cancelled"
+    retry = api.call("retryRun", run_id=run_id)
+    assert retry.items() >= (change | {"retried_run_id": run_id}).items()
+    api.call("deleteRun", run_id=retry["run_id"])
 
 
 def exercise_data_set(api: DocumentedApi) -> None:

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "cli/client/run_selector.h"
+
 namespace parareal::cli {
 
 void Connection::add_options(Command& command, double default_retry_timeout_s) {
@@ -47,6 +49,14 @@ std::string Connection::get_config_path() const {
   }
   const char* environment_path = std::getenv("PARAREAL_CONFIG");
   return config_path_.empty() && environment_path != nullptr ? environment_path : config_path_;
+}
+
+Result<RemoteRun> Connection::find_run(const std::string& prefix) {
+  const Result<ClusterClient*> client = get_client();
+  RETURN_IF_ERROR(client);
+  const Result<std::string> run_id = resolve_run_id(**client, prefix);
+  RETURN_IF_ERROR(run_id);
+  return get_run(*run_id);
 }
 
 }  // namespace parareal::cli

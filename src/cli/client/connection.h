@@ -31,6 +31,8 @@ class Connection {
   // Reads the configuration at the first call.
   Result<ClusterClient*> get_client();
   Result<RemoteRun> get_run(const std::string& run_id);
+  // Also accepts a unique prefix of the ID.
+  Result<RemoteRun> find_run(const std::string& prefix);
 
  private:
   std::string config_path_;

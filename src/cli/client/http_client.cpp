@@ -132,7 +132,7 @@ void set_body(Transfer& transfer) {
     curl_easy_setopt(transfer.handle, CURLOPT_READDATA, &transfer);
     curl_easy_setopt(transfer.handle, CURLOPT_SEEKFUNCTION, seek_body);
     curl_easy_setopt(transfer.handle, CURLOPT_SEEKDATA, &transfer);
-  } else if (request.method == "POST" || request.method == "PUT") {
+  } else if (request.method == "POST" || request.method == "PUT" || request.method == "PATCH") {
     const void* body = request.body.empty() ? static_cast<const void*>("") : request.body.data();
     curl_easy_setopt(transfer.handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t(request.body.size()));
     curl_easy_setopt(transfer.handle, CURLOPT_POSTFIELDS, body);

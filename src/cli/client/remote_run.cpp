@@ -149,6 +149,31 @@ Result<nlohmann::json> RemoteRun::cancel() const {
   return client_->call("POST", get_target() + "/cancel");
 }
 
+Result<nlohmann::json> RemoteRun::change_control(const std::string& method,
+                                                 const std::string& target,
+                                                 nlohmann::json body) const {
+  // With the version, an attempt that a node executes late cannot undo a later change.
+  const Result<nlohmann::json> status = get_status();
+  RETURN_IF_ERROR(status);
+  body["expected_control_version"] = status->at("control_version");
+  return client_->call(method, target, body);
+}
+
+Result<nlohmann::json> RemoteRun::update(nlohmann::json change) const {
+  return change_control("PATCH", get_target(), std::move(change));
+}
+
+Result<nlohmann::json> RemoteRun::set_hold(bool is_held) const {
+  return change_control("POST", get_target() + (is_held ? "/hold" : "/release"),
+                        nlohmann::json::object());
+}
+
+Result<nlohmann::json> RemoteRun::retry(const std::optional<std::string>& request_id) const {
+  nlohmann::json body = nlohmann::json::object();
+  if (request_id) body["request_id"] = *request_id;
+  return client_->call("POST", get_target() + "/retry", body);
+}
+
 Result<void> RemoteRun::remove() const {
   // An attempt without an answer may have deleted the run, so its existence is checked first.
   RETURN_IF_ERROR(get_status());

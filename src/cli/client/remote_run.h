@@ -1,6 +1,7 @@
 // Reads one run from a cluster.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,11 @@ class RemoteRun {
 
   // Returns the status with the outcome that won.
   Result<nlohmann::json> cancel() const;
+  // `change` has the keys of PATCH /v1/runs/ID. Returns the status.
+  Result<nlohmann::json> update(nlohmann::json change) const;
+  Result<nlohmann::json> set_hold(bool is_held) const;
+  // Returns the status of the new run.
+  Result<nlohmann::json> retry(const std::optional<std::string>& request_id) const;
   Result<void> remove() const;
 
  private:
@@ -68,6 +74,8 @@ class RemoteRun {
       : client_(&client), run_id_(std::move(run_id)) {}
 
   std::string get_target() const { return "/v1/runs/" + run_id_; }
+  Result<nlohmann::json> change_control(const std::string& method, const std::string& target,
+                                        nlohmann::json body) const;
 
   ClusterClient* client_;
   std::string run_id_;

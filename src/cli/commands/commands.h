@@ -15,8 +15,8 @@ void add_watch_command(Command& parent);
 void add_status_command(Command& parent);
 void add_list_command(Command& parent);
 void add_wait_command(Command& parent);
-void add_cancel_command(Command& parent);
-void add_delete_command(Command& parent);
+// update, hold, release, retry, cancel and delete.
+void add_control_commands(Command& parent);
 void add_fetch_command(Command& parent);
 void add_verify_command(Command& parent);
 void add_serial_command(Command& parent);

@@ -16,7 +16,7 @@ struct FetchCommand {
   ChainOptions chain_options;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_id, "Run ID");
+    command.add_required("RUN", run_id, "Run ID, or a unique prefix of it");
     output_options.add_options(command);
     command.add_option("--slice", slice,
                        "For --restart: the index of a saved slice, or \"last\", of any run");
@@ -45,7 +45,7 @@ struct FetchCommand {
   Result<ExitCode> execute() {
     RETURN_IF_ERROR(parse_slice_option());
     RETURN_IF_ERROR(output_options.require_destination());
-    const Result<RemoteRun> run = connection.get_run(run_id);
+    const Result<RemoteRun> run = connection.find_run(run_id);
     RETURN_IF_ERROR(run);
     const Result<nlohmann::json> summary =
         fetch_result(*run, read_options, output_options, chain_options);

@@ -1,5 +1,6 @@
-#include "cli/client/connection.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/run_report.h"
+#include "cli/commands/selected_runs.h"
 #include "cli/support/console.h"
 
 namespace parareal::cli {
@@ -7,7 +8,7 @@ namespace {
 
 std::vector<std::string> format_row(const nlohmann::json& run) {
   std::vector<std::string> row{run.at("run_id"), run.value("name", ""), run.value("owner", ""),
-                               run.at("state")};
+                               format_run_state(run)};
   if (!run.contains("accepted_count")) return row;  // Its record holders are unavailable.
   const int64_t finish_ms = run.value("finished_at_ms", run.value("expected_finish_at_ms", 0L));
   row.insert(row.end(),
@@ -18,15 +19,11 @@ std::vector<std::string> format_row(const nlohmann::json& run) {
   return row;
 }
 
-struct ListCommand {
-  Connection connection;
-
-  void add_options(Command& command) { connection.add_options(command); }
-
+struct ListCommand : SelectedRuns {
   Result<ExitCode> execute() {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    const Result<nlohmann::json> list = (*client)->call("GET", "/v1/runs");
+    const Result<nlohmann::json> list = selector.list_runs(**client);
     RETURN_IF_ERROR(list);
     std::vector<std::vector<std::string>> rows{
         {"RUN", "NAME", "OWNER", "STATE", "SLICES", "BOUND", "W", "FINISH"}};

@@ -36,7 +36,7 @@ std::string format_measures(const json& status) {
 
 Progress describe_progress(const json& status) {
   return {status.at("name"), status.at("accepted_count"), status.at("slice_count"),
-          fmt::format("{}, {}", status.at("state").get<std::string>(), format_measures(status))};
+          fmt::format("{}, {}", format_run_state(status), format_measures(status))};
 }
 
 // The final status of a run that was deleted. `last_status` may be null.
@@ -186,10 +186,24 @@ Result<std::vector<json>> wait_for_runs(Connection& connection,
   return statuses;
 }
 
+std::string format_run_state(const json& status) {
+  return status.value("held", false) ? "held" : status.at("state").get<std::string>();
+}
+
+std::string format_run_settings(const json& status) {
+  std::string text = "priority " + status.at("priority").get<std::string>();
+  if (status.contains("deadline_at_ms"))
+    text += ", deadline " + format_time(status["deadline_at_ms"]);
+  if (status.contains("retention_days"))
+    text +=
+        fmt::format(", kept for {:g} days after its end", status["retention_days"].get<double>());
+  return text;
+}
+
 std::string format_run_summary(const json& status) {
   std::string text = fmt::format(
       "{} {}: {}, {}/{} slices, {}", status.value("run_id", "in-process"),
-      status.at("name").get<std::string>(), status.at("state").get<std::string>(),
+      status.at("name").get<std::string>(), format_run_state(status),
       status.at("accepted_count").dump(), status.at("slice_count").dump(), format_measures(status));
   if (status.contains("error")) {
     text += fmt::format("; {}: {}", status["error"].at("code").get<std::string>(),

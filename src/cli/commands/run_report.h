@@ -23,6 +23,10 @@ Result<std::vector<nlohmann::json>> wait_for_runs(Connection& connection,
                                                   const OutcomeHandler& handle_outcome = {});
 
 std::string format_run_summary(const nlohmann::json& status);
+// The values that `update` changes.
+std::string format_run_settings(const nlohmann::json& status);
+// The field `state`, or "held".
+std::string format_run_state(const nlohmann::json& status);
 
 // Prints one line, and sets `exit_code` to kFailure unless the run is complete.
 void report_outcome(const nlohmann::json& status, ExitCode& exit_code);

@@ -13,12 +13,12 @@ struct SingleRunCommand {
   std::string run_id;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_id, "Run ID");
+    command.add_required("RUN", run_id, "Run ID, or a unique prefix of it");
     connection.add_options(command);
   }
 
   Result<ExitCode> execute() {
-    const Result<RemoteRun> run = connection.get_run(run_id);
+    const Result<RemoteRun> run = connection.find_run(run_id);
     RETURN_IF_ERROR(run);
     return kExecute(*run);
   }

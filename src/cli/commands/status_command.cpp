@@ -78,16 +78,29 @@ std::string format_status(const json& status) {
                     format_duration(status.at("gang_wasted_slot_s")),
                     status.at("gang_waste_ratio").get<double>());
   }
-  text +=
-      fmt::format("\nowner {}, priority {}, tolerance {}", status.at("owner").get<std::string>(),
-                  status.at("priority").get<std::string>(), status.at("tolerance").dump());
+  text += fmt::format("\nowner {}, {}, tolerance {}", status.at("owner").get<std::string>(),
+                      format_run_settings(status), status.at("tolerance").dump());
   if (status.contains("scheme")) text += "\n" + summarize_scheme(status["scheme"]);
   for (const auto& [key, label] : {std::pair{"submitted_at_ms", "submitted"},
                                    {"expected_finish_at_ms", "expected finish"},
                                    {"finished_at_ms", "finished"}}) {
     if (status.contains(key)) text += fmt::format("\n{} {}", label, format_time(status[key]));
   }
-  if (status.at("state") == "queued") {
+  if (status.contains("ensemble")) {
+    const json& member = status["ensemble"];
+    text += fmt::format("\nmember {} of the ensemble {} ({}), with {}",
+                        member.at("member_index").dump(), member.at("name").get<std::string>(),
+                        member.at("ensemble_id").get<std::string>(),
+                        member.value("settings", json::object()).dump());
+  }
+  if (status.contains("retried_run_id")) {
+    text += fmt::format("\nretries run {}, and reuses {} of its slices",
+                        status["retried_run_id"].get<std::string>(),
+                        status.value("reused_slice_count", 0));
+  }
+  if (status.value("held", false)) {
+    text += "\nwaits for `parareal release`";
+  } else if (status.at("state") == "queued") {
     text += "\nwaits for run " + status.at("predecessor_run_id").get<std::string>();
     if (status.contains("predecessor_name"))
       text += fmt::format(" ({})", status["predecessor_name"].get<std::string>());

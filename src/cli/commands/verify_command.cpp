@@ -31,7 +31,7 @@ struct VerifyCommand {
   VerificationOptions options;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_id, "Run ID")
+    command.add_required("RUN", run_id, "Run ID, or a unique prefix of it")
         .add_flag("--serial", options.compares_with_serial,
                   "Also measure the true error against the serial solve")
         .add_flag("--recompute", options.recomputes_outputs,
@@ -47,7 +47,7 @@ struct VerifyCommand {
   }
 
   Result<ExitCode> execute() {
-    const Result<RemoteRun> run = connection.get_run(run_id);
+    const Result<RemoteRun> run = connection.find_run(run_id);
     RETURN_IF_ERROR(run);
     Result<nlohmann::json> report = verify_run(*run);
     // The run may have been thinned meanwhile.

@@ -1,4 +1,5 @@
 #include "cli/client/connection.h"
+#include "cli/client/run_selector.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/run_report.h"
 #include "cli/support/console.h"
@@ -27,18 +28,23 @@ Result<void> wait_for_delivery(Connection& connection, nlohmann::json& status) {
 
 struct WaitCommand {
   Connection connection;
-  std::vector<std::string> run_ids;
+  RunSelector selector;
   bool awaits_delivery = false;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_ids, "Run IDs");
+    selector.add_options(command);
     command.add_flag("--delivered", awaits_delivery,
                      "Also wait until the store of deliver_to has confirmed each run");
     connection.add_options(command, kLongRetryTimeoutS);
   }
 
   Result<ExitCode> execute() {
-    Result<std::vector<nlohmann::json>> statuses = wait_for_runs(connection, run_ids);
+    const Result<ClusterClient*> client = connection.get_client();
+    RETURN_IF_ERROR(client);
+    const Result<std::vector<std::string>> run_ids =
+        selector.select_run_ids(**client, /*omits_retried_runs=*/true);
+    RETURN_IF_ERROR(run_ids);
+    Result<std::vector<nlohmann::json>> statuses = wait_for_runs(connection, *run_ids);
     RETURN_IF_ERROR(statuses);
     ExitCode exit_code = ExitCode::kSuccess;
     for (nlohmann::json& status : *statuses) {

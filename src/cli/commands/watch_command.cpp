@@ -25,14 +25,14 @@ struct WatchCommand {
   int next_slice_index = 0;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_id, "Run ID")
+    command.add_required("RUN", run_id, "Run ID, or a unique prefix of it")
         .add_number("--from-slice", next_slice_index, 0, kMaxSliceCount,
                     "The first slice to print");
     connection.add_options(command, kLongRetryTimeoutS);
   }
 
   Result<ExitCode> execute() {
-    const Result<RemoteRun> run = connection.get_run(run_id);
+    const Result<RemoteRun> run = connection.find_run(run_id);
     RETURN_IF_ERROR(run);
     while (true) {
       const Result<SliceList> list = run->list_slices(next_slice_index, kLongPollS);

@@ -85,20 +85,24 @@ Result<void> set_value(json& document, const std::string& key, const json& value
   return {};
 }
 
-Result<std::vector<json>> make_variants(json document, const std::vector<ValueList>& lists,
-                                        bool is_product) {
+Result<void> add_variants(json document, const std::vector<ValueList>& lists, bool is_product,
+                          Ensemble& ensemble) {
   const Result<size_t> variant_count = count_variants(lists, is_product);
   RETURN_IF_ERROR(variant_count);
   document.erase("ensemble");
-  std::vector<json> variants(*variant_count, document);
+  std::vector<json>& variants = ensemble.variants;
+  variants.assign(*variant_count, document);
+  ensemble.varied_values.assign(*variant_count, json::object());
   size_t stride = is_product ? variants.size() : 1;
   for (const auto& [key, values] : lists) {
     if (is_product) stride /= values.size();
     for (size_t index = 0; index < variants.size(); ++index) {
-      RETURN_IF_ERROR(set_value(variants[index], key, values[index / stride % values.size()]));
+      const json& value = values[index / stride % values.size()];
+      RETURN_IF_ERROR(set_value(variants[index], key, value));
+      ensemble.varied_values[index][key] = value;
     }
   }
-  return variants;
+  return {};
 }
 
 std::vector<Perturbation> read_perturbations(JsonReader& reader) {
@@ -129,6 +133,19 @@ int Ensemble::get_member_count() const {
   return static_cast<int>(variants.size() * std::max<size_t>(perturbations.size(), 1));
 }
 
+json Ensemble::describe_settings(int member_index) const {
+  json settings = varied_values[member_index % variants.size()];
+  if (perturbations.empty()) return settings;
+  const Perturbation& perturbation = perturbations[member_index / variants.size()];
+  settings["perturbation.realization"] = perturbation.realization_index;
+  settings["perturbation.seed"] = perturbation.seed;
+  if (perturbation.variable_amplitudes.empty())
+    settings["perturbation.amplitude"] = perturbation.amplitude;
+  for (const auto& [name, amplitude] : perturbation.variable_amplitudes)
+    settings["perturbation.amplitude." + name] = amplitude;
+  return settings;
+}
+
 Result<Ensemble> parse_ensemble(const json& document) {
   if (!document.contains("ensemble")) return Ensemble{std::vector<json>(1, document), {}};
   Ensemble ensemble;
@@ -150,9 +167,7 @@ Result<Ensemble> parse_ensemble(const json& document) {
                       "ensemble.perturbation or both");
   }
   std::ranges::sort(lists, {}, &ValueList::key);
-  Result<std::vector<json>> variants = make_variants(document, lists, is_product);
-  RETURN_IF_ERROR(variants);
-  ensemble.variants = *std::move(variants);
+  RETURN_IF_ERROR(add_variants(document, lists, is_product, ensemble));
   if (ensemble.get_member_count() > kMaxMemberCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "ensemble.perturbation.count={} and ensemble.values give {} members; "

@@ -19,7 +19,12 @@ struct Ensemble {
   std::vector<nlohmann::json> variants;
   std::vector<Perturbation> perturbations;  // Empty without ensemble.perturbation.
 
+  std::vector<nlohmann::json> varied_values{};  // For each variant, by dotted key.
+
   int get_member_count() const;
+  // The member's entries of ensemble.values, and its perturbation's realization, seed and
+  // amplitude.
+  nlohmann::json describe_settings(int member_index) const;
 };
 
 // A `document` without [ensemble] gives one member. The variants' keys are not validated.

@@ -102,6 +102,13 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
       if (!loaded) return job.attribute_error(loaded.error());
     }
     members.emplace_back(job).job.set_name(fmt::format("{}-{:03}", job.job.name(), index));
+    if (end_index - first_index == ensemble.get_member_count()) {
+      pb::EnsembleMember& member = members.back().ensemble_member.emplace();
+      member.set_ensemble_name(variant_jobs.begin()->second.job.name());
+      member.set_member_index(index);
+      member.set_member_count(ensemble.get_member_count());
+      member.set_settings_json(format_json(ensemble.describe_settings(index)));
+    }
     if (!ensemble.perturbations.empty() && !job.overrides_digest.empty()) {
       members.back().overrides_digest = add_perturbation_digest(
           job.overrides_digest, ensemble.perturbations[index / variant_count]);

@@ -60,6 +60,8 @@ struct LoadedJob {
   SeriesSources series{};
   // A command model's input initial_state, unless `part_source` has it. It is never in `arrays`.
   std::shared_ptr<const BlobFile> initial_archive{};
+  // Without the ensemble's ID, which depends on the request ID. A batch has all members, in order.
+  std::optional<pb::EnsembleMember> ensemble_member{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;

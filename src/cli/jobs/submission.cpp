@@ -16,6 +16,7 @@
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/run_id.h"
+#include "job/ensemble_json.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
 #include "scheme/selection/model_id.h"
@@ -305,6 +306,11 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given
       body["overrides_sha256"] = format_hex(jobs[index].overrides_digest);
     if (const auto& report = jobs[index].job.input_report(); !report.empty())
       body["input_report"] = report;
+    if (std::optional<pb::EnsembleMember> member = jobs[index].ensemble_member) {
+      member->set_ensemble_id(compute_run_id(
+          "ensemble/" + format_request_id(request_id, index - member->member_index())));
+      body["ensemble"] = format_ensemble_member(*member);
+    }
     const std::optional<json>& submitted_status = jobs[index].submitted_status;
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
     Result<json> status = submitted_status

@@ -32,7 +32,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
     }
   }
   for (const std::string& run_id : list_pinning_run_ids()) {
-    if (context.catalog.has_ended(run_id)) release_expired_pins(run_id, INT_MAX);
+    if (context.catalog.has_released_checkpoints(run_id)) release_expired_pins(run_id, INT_MAX);
   }
   unconfirmed_pins_ = pins_by_run_id_;
   recovered_digests_ = unpinned_digests_;
@@ -42,7 +42,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
   for (const Digest& digest : recovered_digests_) make_durable(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
     submission_pins_.erase(summary.run_id());
-    if (context_.catalog.has_ended(summary.run_id()))
+    if (context_.catalog.has_released_checkpoints(summary.run_id()))
       release_expired_pins(summary.run_id(), INT_MAX);
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
@@ -132,7 +132,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
 void BlobTable::pin_until_expiry(const std::string& run_id, const Digest& digest,
                                  int expiry_saved_count) {
   CHECK(expiry_saved_count > 0, "run_id={} has expiry_saved_count={}", run_id, expiry_saved_count);
-  if (context_.catalog.has_ended(run_id) || is_pinned(run_id, digest)) return;
+  if (context_.catalog.has_released_checkpoints(run_id) || is_pinned(run_id, digest)) return;
   set_pin(run_id, digest, std::max(expiry_saved_count, get_expiry_saved_count(run_id, digest)));
 }
 

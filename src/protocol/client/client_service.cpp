@@ -12,6 +12,7 @@
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/registered_model_vote.h"
 #include "protocol/client/request_proxy.h"
+#include "protocol/client/run_retry.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/failed_nodes.h"
@@ -118,6 +119,11 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return route_request(context_, request.get_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kCancelRun:
       return route_request(context_, request.cancel_run().run_id(), request, std::move(handler));
+    case pb::ClientRequest::kUpdateRun:
+      return route_request(context_, request.update_run().run_id(), request, std::move(handler));
+    case pb::ClientRequest::kRetryRun:
+      return retry_run(context_.membership, std::bind_front(&ClientService::handle_request, this),
+                       request.retry_run(), std::move(handler));
     case pb::ClientRequest::kDeleteRun:
       return delete_run(request, std::move(handler));
     case pb::ClientRequest::kDequeueRun:

@@ -255,6 +255,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
     handler(make_error_response(value.error()));
     return;
   }
+  value->mutable_summary()->set_thinned_slice_count(request.submit().thinned_slice_count());
   std::make_shared<Creation>(context, blobs, loads, std::move(*value), request, std::move(handler))
       ->start(reservations);
 }

@@ -23,7 +23,7 @@ DemandPublisher::DemandPublisher(const Runtime& runtime, SlotLedger& ledger, con
   *demand_.mutable_role() = key.get_role();
   demand_.set_leader_name(runtime.get_name());
   demand_.set_claim_slice_index(slice_index);
-  demand_.set_priority(run.get_job()->priority());
+  demand_.set_priority(run.get_priority());
   demand_.set_owner_hash(compute_short_hash(run.get_job()->owner()));
 }
 
@@ -65,7 +65,8 @@ void DemandPublisher::publish_changes() {
 
 // Other gangs should make room at once for a gang that starts, and for an urgent one that grows.
 bool DemandPublisher::must_spread_at_once() const {
-  return (published_at_ == kDistantPast && key_.is_chain()) ||
+  return (published_at_ == kDistantPast ? key_.is_chain()
+                                        : demand_.priority() != published_.priority()) ||
          demand_.has_failure() != published_.has_failure() ||
          demand_.has_resignation() != published_.has_resignation() ||
          demand_.unsplit_end_index() != published_.unsplit_end_index() ||

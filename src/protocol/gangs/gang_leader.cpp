@@ -400,12 +400,13 @@ void GangLeader::update_demand() {
   const bool expects_task =
       next_slice_index_ < get_end_index() && !runtime.has_elapsed(busy_at_, kIdleTimeout);
   const bool is_busy = busy_at_ == runtime.get_time() || expects_task;
+  demand_.set_priority(run_->get_priority());
   if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();
   if (key_.is_chain()) {
     progress_.saved_count = run_->get_progress().saved_count();
     estimate_remaining_work(*run_->get_job(), progress_, demand_);
     const std::optional<int> reported_count =
-        services_.ledger.needs_task_reports(*run_->get_job())
+        services_.ledger.needs_task_reports(*run_->get_job(), run_->get_priority())
             ? std::optional(services_.loads.count_tasks(compute_short_hash(key_.run_id)))
             : std::nullopt;
     demand_.set_open_task_count(

@@ -11,6 +11,9 @@ namespace {
 // A member rumor reaches all but about e^-kRumorFanout of the nodes; the rest pull it.
 constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
+// A node with an old roster may know only members behind slow links. Their late replies name the
+// members that can relay.
+constexpr Intervals kLatePullReplyTimeout{15};
 // Bounds the connections that a sole member opens in one tick.
 constexpr int kFormerMemberPullCount = 8;
 // Few joins then make every node rewrite its list.
@@ -344,8 +347,17 @@ void Gossip::pull_tables(const std::string& address) {
   };
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
   const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
-  message.set_call_id(context_.messenger.register_call(
-      check_sender, has_just_started ? kTickPeriod : kCallTimeout));
+  const auto is_awaited = std::make_shared<bool>(true);
+  context_.messenger.start_timer(has_just_started ? kTickPeriod : kCallTimeout,
+                                 [is_awaited, check_sender] {
+                                   if (std::exchange(*is_awaited, false)) check_sender(nullptr);
+                                 });
+  const auto handle_late_reply = [is_awaited, check_sender](const pb::Envelope* reply) {
+    if (!reply) return;
+    *is_awaited = false;
+    check_sender(reply);
+  };
+  message.set_call_id(context_.messenger.register_call(handle_late_reply, kLatePullReplyTimeout));
   context_.messenger.send_to_address(address, std::move(message));
 }
 

@@ -48,6 +48,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_input_report();
   copy.clear_input_parts();
   copy.clear_data_set_ids();
+  copy.clear_ensemble();
   copy.clear_has_other_initial_state();
   copy.clear_replaced_state_digest();
   problem.Clear();

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
@@ -231,6 +232,7 @@ void RecordReplica::advance() {
     });
   }
   advance_decision();
+  importer_.advance(is_acting);
   if (is_acting && !summary.is_deleted()) {
     if (sync_.is_caught_up() && (may_maintain || !repair_.is_idle())) {
       repair_.advance([this] {
@@ -492,7 +494,7 @@ bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
 }
 
 std::optional<int64_t> RecordReplica::get_retention_period_ms() const {
-  const double retention_days = state_.get_job().retention_days();
+  const double retention_days = get_retention_days(state_.get_summary(), state_.get_job());
   if (state_.get_summary().state() == pb::RUN_STATE_RUNNING || !(retention_days > 0)) return {};
   if (state_.get_summary().awaits_delivery()) return {};
   return static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
@@ -532,6 +534,11 @@ void RecordReplica::request_start() {
 void RecordReplica::prompt_frontier() {
   if (state_.get_job().awaits_predecessor()) return request_start();
   if (needs_cpu_class(state_.get_job().problem())) return;
+  if (is_held(state_.get_summary()) || importer_.is_advancing()) {
+    prompted_at_ = kDistantPast;
+    prompted_saved_count_ = state_.get_saved_count();
+    return;
+  }
   const int saved_count = state_.get_saved_count();
   // A holder that has just been added lacks the saved slices, and would have them replayed.
   const bool is_new_holder =

@@ -13,6 +13,7 @@
 #include "protocol/record/recomputation_reports.h"
 #include "protocol/record/record_repair.h"
 #include "protocol/record/record_sync.h"
+#include "protocol/record/slice_importer.h"
 #include "protocol/record/tick_schedule.h"
 #include "protocol/slices/blob_restorer.h"
 
@@ -106,6 +107,7 @@ class RecordReplica {
   RecordSync sync_;
   RecordRepair repair_;
   InputReplicator inputs_;
+  SliceImporter importer_{context_, state_, advance_call_};
   PartLossCheck part_losses_{context_};
   RecomputationReports recomputations_{context_.runtime};
   pb::DeliveryProgress delivery_report_;

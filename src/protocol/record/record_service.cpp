@@ -358,7 +358,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     }
     if (request.get_run().include_activity() && response.has_run() &&
         response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&
-        *saved_count < response.run().slice_count()) {
+        !response.run().control().is_held() && *saved_count < response.run().slice_count()) {
       add_activity(replica->get_state(), caller, std::move(response));
     } else {
       send_response(caller, std::move(response));
@@ -375,6 +375,12 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   } else if (request.has_delete_run()) {
     replica->decide([](pb::Register& value, int64_t now_ms) { return set_deleted(value, now_ms); },
                     answer);
+  } else if (request.has_update_run()) {
+    replica->decide(
+        [request](pb::Register& value, int64_t) {
+          return update_control(value, request.update_run().control());
+        },
+        answer);
   } else if (request.has_data_set() && !request.data_set().has_get()) {
     replica->decide(
         [this, request](pb::Register& value, int64_t now_ms) {
@@ -428,6 +434,15 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
         has_same_bundle(request.submit(), state.get_job())
             ? ""
             : ": its model has other files or libraries"));
+  }
+  if (request.has_update_run() &&
+      !has_control_values(state.get_register(), request.update_run().control())) {
+    return make_error_response(make_error(
+        ErrorCode::kConflict,
+        "run_id={} has control_version={}, but the request expects {}; read the run and repeat the "
+        "change if it is still needed",
+        state.get_run_id(), state.get_summary().control().version(),
+        request.update_run().control().version()));
   }
   pb::ClientResponse response;
   *response.mutable_run() =

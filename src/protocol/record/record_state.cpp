@@ -107,7 +107,7 @@ void RecordState::merge_slice(const pb::SavedSlice& slice) {
 
 bool RecordState::has_expired(const pb::Checkpoint& checkpoint) const {
   return checkpoint.expiry_saved_count() <= saved_count_ ||
-         get_summary().state() != pb::RUN_STATE_RUNNING;
+         get_summary().state() == pb::RUN_STATE_COMPLETE || get_summary().is_deleted();
 }
 
 void RecordState::release_expired_checkpoints() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/membership/run_control.h"
 #include "protocol/runs/run_directory.h"
 
 namespace parareal {
@@ -253,7 +254,8 @@ pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
 void RecordSync::merge(const pb::RecordSync& sync) {
   adopt_register(sync.decided());
   if (are_different_definitions(sync.definition_hash(), state_.get_definition_hash())) return;
-  if (sync.version() == state_.get_summary().version() && state_.get_job().retention_days() > 0) {
+  if (sync.version() == state_.get_summary().version() &&
+      get_retention_days(state_.get_summary(), state_.get_job()) > 0) {
     context_.run_ages.raise_age(state_.get_run_id(), sync.age_ms());
   }
   for (const pb::SavedSlice& slice : sync.slices()) state_.merge_slice(slice);

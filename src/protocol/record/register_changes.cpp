@@ -69,6 +69,24 @@ bool is_delivery_satisfied(const pb::Register& value) {
   return job.deliver_to().empty() || value.delivery().slice_count() == job.problem().slice_count();
 }
 
+bool update_control(pb::Register& value, const pb::RunControl& change) {
+  if (value.summary().is_deleted() || value.summary().control().version() != change.version())
+    return false;
+  pb::RunControl& control = *value.mutable_summary()->mutable_control();
+  control.MergeFrom(change);
+  control.set_version(change.version() + 1);
+  return true;
+}
+
+bool has_control_values(const pb::Register& value, const pb::RunControl& change) {
+  const pb::RunControl& control = value.summary().control();
+  pb::RunControl merged = control;
+  merged.MergeFrom(change);
+  merged.set_version(control.version());
+  return control.version() > change.version() &&
+         merged.SerializeAsString() == control.SerializeAsString();
+}
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   if (value.summary().is_deleted()) return false;
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);

@@ -25,6 +25,13 @@ bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelive
 // Whether the job has no deliver_to, or its store has confirmed every slice.
 bool is_delivery_satisfied(const pb::Register& value);
 
+// Changes only a control that has the version of `change`, and increments that even if no value
+// differs. A delayed request therefore cannot undo a later one.
+bool update_control(pb::Register& value, const pb::RunControl& change);
+
+// Whether `change`, or later ones, have set each of its present fields to its value.
+bool has_control_values(const pb::Register& value, const pb::RunControl& change);
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
 
 }  // namespace parareal

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/placement/delivering_node.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
@@ -91,9 +92,13 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_run_id(value.summary().run_id());
   status.set_name(job.name());
   status.set_owner(job.owner());
-  status.set_priority(job.priority());
-  status.set_deadline_at_ms(job.deadline_at_ms());
-  status.set_is_deadline_infeasible(job.is_deadline_infeasible());
+  status.set_priority(get_priority(value.summary(), job));
+  status.set_deadline_at_ms(get_deadline_at_ms(value.summary(), job));
+  status.set_is_deadline_infeasible(job.is_deadline_infeasible() &&
+                                    !value.summary().control().has_deadline_at_ms());
+  *status.mutable_control() = get_run_control(value.summary(), job);
+  if (job.has_ensemble()) *status.mutable_ensemble() = job.ensemble();
+  if (job.has_retry_source()) *status.mutable_retry_source() = job.retry_source();
   status.set_state(value.summary().state());
   status.set_predecessor_run_id(job.predecessor_run_id());
   *status.mutable_data_set_ids() = job.data_set_ids();
@@ -157,7 +162,8 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
         make_failure("record_lost", "every disk that had some of the run's certificates is lost");
   }
   if (status.state() == pb::RUN_STATE_RUNNING) {
-    status.set_stall_cause(find_stall_cause(membership, state, saved_count));
+    if (!is_held(state.get_summary()))
+      status.set_stall_cause(find_stall_cause(membership, state, saved_count));
     status.set_awaits_model(awaits_model(membership, state.get_job().problem()));
   }
 

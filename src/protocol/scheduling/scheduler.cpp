@@ -124,7 +124,7 @@ std::vector<uint32_t> Scheduler::list_task_run_hashes() const {
   for (const auto& [task_id, task] : tasks_) {
     // A delegated task is listed by its thief.
     if (!task.is_member() && !is_arithmetic(task.task) && task.state != State::kDelegated &&
-        ledger_.needs_task_reports(*task.job)) {
+        ledger_.needs_task_reports(*task.job, task.run->get_priority())) {
       hashes.push_back(compute_short_hash(task.run->get_id()));
     }
   }

@@ -181,7 +181,8 @@ void TaskDelegator::push_hedges() {
     if (names.empty()) continue;
     const std::string& name = names[context_.runtime.pick_index(names.size())];
     pb::Offer offer;
-    offer.set_task_class(static_cast<int>(apply_priority(TaskClass::kSolve, task.job->priority())));
+    offer.set_task_class(
+        static_cast<int>(apply_priority(TaskClass::kSolve, task.run->get_priority())));
     offer.set_remaining_ratio(1);
     pb::Envelope message = grant_solve(task_id, offer, name, /*thief_solve_time_ratio=*/1);
     const auto handler = std::bind_front(&TaskDelegator::handle_push_reply, this,

@@ -227,7 +227,9 @@ void Slice::begin_ownership() {
 }
 
 bool Slice::is_obsolete() const {
-  return run_->is_slice_retired(slice_index_) && !is_demanded() && !is_prompted();
+  if (is_demanded()) return false;
+  return context_.catalog.is_held(run_->get_id()) ||
+         (run_->is_slice_retired(slice_index_) && !is_prompted());
 }
 
 bool Slice::is_prompted() const {

@@ -32,7 +32,8 @@ void SliceHost::handle_tick() {
     if (!entry.second->has_expired()) return false;
     context_.metadata.erase(get_slice_log_key(entry.first.first, entry.first.second));
     const std::shared_ptr<Run> run = runs_.get_run(entry.first.first);
-    if (run->has_definition() && context_.catalog.has_ended(run->get_id()))
+    if (run->has_definition() &&
+        (context_.catalog.has_ended(run->get_id()) || context_.catalog.is_held(run->get_id())))
       context_.runtime.get_environment().cancel_model_preparation(run->get_problem());
     return true;
   });
@@ -53,7 +54,8 @@ void SliceHost::handle_slice_message(const pb::Envelope& message) {
   if (!slices_.contains(key)) {
     // An acknowledgement for a dropped slice needs nothing, and neither does a retired slice. The
     // sender learns of the retirement from the run's holders.
-    const bool is_needed = !message.has_slice_pull() && !run->is_slice_retired(key.second);
+    const bool is_needed = !message.has_slice_pull() && !run->is_slice_retired(key.second) &&
+                           !context_.catalog.is_held(key.first);
     if (!is_needed && !is_demand(message)) return;
     pb::StoredSlice stored;
     stored.set_run_id(key.first);

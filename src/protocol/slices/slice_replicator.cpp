@@ -215,6 +215,7 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
     // The slice itself regenerates what it has lost.
     request.clear_start_state();
     request.set_may_replay(false);
+    request.mutable_source_names()->Add(source_names_.begin(), source_names_.end());
     request.add_source_names(context_.runtime.get_name());
     request.set_accepts_progress(is_compute_node(membership.get_self()));
   }

@@ -62,6 +62,8 @@ class SliceReplicator {
   bool advance(const Preferences& preferences);
   // The requests carry the run's saved count, by which their recipients release older checkpoints.
   void set_saved_count(int saved_count) { saved_count_ = saved_count; }
+  // Further sources of the first save, if this node has not computed the slice.
+  void set_source_names(std::set<std::string> names) { source_names_ = std::move(names); }
   // As `advance`, for a later repair of one blob.
   bool advance_repair(BlobRole role) { return replicate(role, /*is_first_save=*/false, {}); }
   void set_start_state_copies(const Copies& copies) {
@@ -103,6 +105,7 @@ class SliceReplicator {
   std::map<BlobRole, Progress> progress_;
   pb::CopyRequest regeneration_fields_;
   int saved_count_ = 0;
+  std::set<std::string> source_names_;
   CallbackGuard guard_;
 };
 

@@ -67,6 +67,9 @@ SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
     listener_();
   });
   context.catalog.add_listener([this](const pb::RunSummary&) { swept_at_ = kDistantPast; });
+  context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
+    if (context_.catalog.is_held(summary.run_id())) swept_at_ = kDistantPast;
+  });
 }
 
 const pb::SlotDemand* SlotLedger::find(const GangKey& key) const {
@@ -87,7 +90,8 @@ std::vector<const pb::SlotDemand*> SlotLedger::list_demands(const std::string& r
 
 bool SlotLedger::is_obsolete(const GangKey& key) const {
   const pb::SlotDemand* chain = key.is_chain() ? nullptr : find(GangKey(key.run_id));
-  return (chain && key.end_index <= chain->saved_count()) || context_.catalog.has_ended(key.run_id);
+  return (chain && key.end_index <= chain->saved_count()) ||
+         context_.catalog.has_ended(key.run_id) || context_.catalog.is_held(key.run_id);
 }
 
 void SlotLedger::merge(const pb::SlotDemand& demand, bool is_urgent) {
@@ -177,9 +181,9 @@ bool SlotLedger::has_priority_above(pb::Priority priority) const {
          entry_counts_by_priority_rank_.begin()->first < get_priority_rank(priority);
 }
 
-bool SlotLedger::needs_task_reports(const pb::Job& job) const {
+bool SlotLedger::needs_task_reports(const pb::Job& job, pb::Priority priority) const {
   return entry_count_ > 0 &&
-         entry_counts_by_priority_rank_.rbegin()->first > get_priority_rank(job.priority()) &&
+         entry_counts_by_priority_rank_.rbegin()->first > get_priority_rank(priority) &&
          !has_split_chain(job);
 }
 
@@ -376,10 +380,10 @@ void SlotLedger::remove_saved_segments(RunEntries& run, int saved_count) {
 void SlotLedger::remove_expired_entries() {
   const Intervals lifetime{kExpiryPeriodCount * get_publication_period().count};
   for (auto& [run_id, run] : runs_) {
-    const bool has_ended = context_.catalog.has_ended(run_id);
+    const bool is_stopped = context_.catalog.has_ended(run_id) || context_.catalog.is_held(run_id);
     for (auto entry = run.entries.begin(); entry != run.entries.end();) {
       const bool has_expired =
-          has_ended || context_.runtime.has_elapsed(entry->second.changed_at, lifetime);
+          is_stopped || context_.runtime.has_elapsed(entry->second.changed_at, lifetime);
       entry = has_expired ? remove_entry(run, entry) : std::next(entry);
     }
   }

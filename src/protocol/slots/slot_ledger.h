@@ -50,7 +50,7 @@ class SlotLedger {
   double get_horizon_us() { return get_view().horizon_us; }
   bool has_priority_above(pb::Priority priority) const;
   // Whether the job's demand is only a prediction, which keeps slots from a lower priority.
-  bool needs_task_reports(const pb::Job& job) const;
+  bool needs_task_reports(const pb::Job& job, pb::Priority priority) const;
   // Whether runs of a higher priority lack slots that they have been granted.
   bool has_unmet_grant_above(pb::Priority priority);
   // The slots that the gang should release within its task, because gangs hold all those of another
