@@ -14,11 +14,32 @@ the entry and the record agree if they have one version. Otherwise both rows are
 
 **Cost.** None.
 
-**What remains.** Most bits, such as those of a job's parameters or a version number, occur once on a disk, so the flipped file is one that the release
-could have written. A vote among the holders could decide some of them, but would make the first start wait for all nodes. It was not built.
+**The other bits.** Most bits, such as those of a job's parameters or a certificate, occur once on a disk, so the flipped file is one that the release
+could have written. A vote was first rejected because it seemed to need all nodes. That was wrong: two disks do not get the same flip, so one
+equal copy confirms a row, and only a disagreement needs a third holder.
 
-**Test.** `test_flipped_outcome_bit_of_format_1_does_not_spread` in `tests/upgrade/test_format_upgrade.py`.
-`tests/known_issues/test_stored_formats.py` shows the remainder.
+| Option | Why not |
+|---|---|
+| Compare hashes in every record sync | A permanent cost for one migration, and the flipped holder could answer before it is outvoted |
+| Drop every row that no second disk has | Safe only once all nodes have answered, since a row on an absent majority was acknowledged |
+| Withhold each migrated record until its parts are elected (chosen) | Costs one call per holder and record, once |
+
+Catalog entries spread by gossip before any vote. A flipped high bit of a version would name a register that nobody has. An entry is
+therefore kept only where the same disk's record equals it.
+
+**What cannot be fixed.** Take a row with one copy, and the same disk with one bit of it flipped into another valid value. Some fault-free history
+writes the second disk, and nothing else in the cluster differs, so no algorithm can tell the two apart. With two copies that disagree, the two
+histories "A flipped" and "B flipped" give the same disks. Both cases are now an assumption in docs/guarantees.md. So is a disk that a release of formats 2 to 4
+migrated: it gave the flipped row a valid checksum, its record syncs may have copied the row to the other holders, and nothing marks the disk.
+
+**Other rows.** `cluster recover` holds the same election. Roster rows get none: each node publishes its own entry again, the sets of disk IDs merge by union,
+and a row whose name differs from its key is dropped. A flipped pin costs one copy, which is repaired. Slice logs are never replayed, since their scheme is gone.
+
+**A wrong first version.** An unverified record refused all calls, so `list` showed `unavailable` for a second after `cluster up`. It now defers them.
+
+**Test.** `test_flipped_outcome_bit_of_format_1_does_not_spread` in `tests/upgrade/test_format_upgrade.py`, and
+`test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer`, which flips a different row on each of three disks.
+`test_random_bits_of_one_disk_of_format_1_change_no_answer` flips one bit in half of all rows.
 
 ## A bit that flips in memory
 

@@ -3,6 +3,7 @@
 #include <initializer_list>
 
 #include "protocol/gossip/cluster_identity.h"
+#include "storage/version_1_rows.h"
 
 namespace parareal {
 namespace {
@@ -31,6 +32,7 @@ void assign_cluster_id(MetadataValues& values) {
 
 // Applied in this order.
 constexpr std::initializer_list<RowMigration> kRowMigrations = {
+    {2, mark_unverified_records},
     {5, assign_cluster_id},
 };
 

@@ -35,7 +35,22 @@ bool is_run_consistent(const MetadataValues& values, const std::string& run_id) 
     if (summary->is_deleted() && summary->state() == pb::RUN_STATE_RUNNING) return false;
   }
   return published.version() != decided.version() ||
-         (published.state() == decided.state() && published.is_deleted() == decided.is_deleted());
+         published.SerializeAsString() == decided.SerializeAsString();
+}
+
+// False for a row that would be used before the other holders can outvote it. They have it too.
+bool is_row_corroborated(const MetadataValues& values, const std::string& key) {
+  const std::string name = key.substr(key.rfind('/') + 1);
+  if (key.starts_with("saved/"))
+    return std::to_string(parse_row<pb::SavedSlice>(values, key).certificate().slice_index()) ==
+           name;
+  if (key.starts_with("member/")) return parse_row<pb::Member>(values, key).name() == name;
+  if (!key.starts_with("record/") && !key.starts_with("run/")) return true;
+  const auto record = parse_row<pb::StoredRecord>(values, "record/" + name);
+  if (key.starts_with("record/")) return record.decided().summary().run_id() == name;
+  const auto published = parse_row<pb::RunSummary>(values, key);
+  return published.is_deleted() || are_all_holders_retired(values, published) ||
+         published.version() == record.decided().summary().version();
 }
 
 }  // namespace
@@ -51,6 +66,16 @@ int erase_inconsistent_runs(MetadataValues& values) {
     values.erase("record/" + run_id);
   }
   return static_cast<int>(run_ids.size());
+}
+
+void mark_unverified_records(MetadataValues& values) {
+  std::erase_if(values, [&](const auto& row) { return !is_row_corroborated(values, row.first); });
+  for (auto& [key, value] : values) {
+    if (!key.starts_with("record/")) continue;
+    auto record = parse_row<pb::StoredRecord>(values, key);
+    record.set_is_unverified(record.decided().has_definition());
+    value = record.SerializeAsString();
+  }
 }
 
 }  // namespace parareal

@@ -1,13 +1,19 @@
 """The format version and the cluster identity of upgraded data directories."""
 
 import contextlib
+import functools
 import json
+import random
 import shutil
+import signal
 import sqlite3
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
 from support import faults
+from support.harness import Cluster, wait_until
 
 
 def read_version_and_checksum(directory):
@@ -116,3 +122,75 @@ def test_flipped_outcome_bit_of_format_1_does_not_spread(tmp_path, key_prefix, f
                 cluster.make_client(node_index).read_json("status", run_id)["state"] == "complete"
             )
         assert ["run_count=1 " in cluster.read_log(i) for i in range(3)] == [False, False, True]
+
+
+def flip_row_bit(
+    directory: Path, node_index: int, key: str, find_bit_index: Callable[[bytes], int]
+) -> None:
+    path = directory / f"cluster/node-{node_index}/data/metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        query = "SELECT value FROM metadata WHERE key = ?"
+        value = bytearray(database.execute(query, [key.encode()]).fetchone()[0])
+        bit_index = find_bit_index(bytes(value))
+        value[bit_index // 8] ^= 1 << bit_index % 8
+        database.execute("UPDATE metadata SET value = ? WHERE key = ?", [value, key.encode()])
+
+
+def test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer(tmp_path: Path) -> None:
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    status = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"][0]["status"]
+    run_id, name = status["run_id"], status["name"]
+    flip_row_bit(tmp_path, 2, f"record/{run_id}", lambda row: 8 * row.index(name.encode()))
+    # Byte 20 is part of the start state's digest, and byte 19 of a summary is its version.
+    flip_row_bit(tmp_path, 1, f"saved/{run_id}/1", lambda _: 8 * 20)
+    flip_row_bit(tmp_path, 0, f"run/{run_id}", lambda _: 8 * 19 + 6)
+    with start_stored_cluster(tmp_path) as cluster:
+        # The first live holder answers, so each node in turn is absent.
+        for absent_index in range(3):
+            cluster.wait_for_state(run_id, "complete")
+            cluster.signal_node(absent_index, signal.SIGSTOP)
+            try:
+                client = cluster.make_client((absent_index + 1) % 3)
+                assert client.read_json("status", run_id)["name"] == name
+                slices = cluster.list_slices(run_id, (absent_index + 1) % 3)
+            finally:
+                cluster.signal_node(absent_index, signal.SIGCONT)
+            assert faults.find_copies(cluster, slices[1]["start_sha256"])
+        assert ["outvoted" in cluster.read_log(index) for index in range(3)] == [False, True, True]
+
+
+def read_ended_runs(cluster: Cluster, node_index: int) -> dict[str, object] | None:
+    """Returns the job and the certificates of each run, or None while one is unavailable."""
+    runs: dict[str, object] = {}
+    for entry in json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"]:
+        if entry.get("status", {}).get("state") not in ("complete", "cancelled"):
+            continue
+        path = f"/v1/runs/{entry['status']['run_id']}"
+        status = cluster.send_request(node_index, "GET", path + "?job=1")
+        listing = cluster.send_request(node_index, "GET", path + "/slices")
+        if 503 in (status.status, listing.status):
+            return None
+        certificates = [
+            {key: value for key, value in item.items() if "holder" not in key}
+            for item in listing.body["slices"]
+        ]
+        runs[path] = [status.body[key] for key in ("state", "job", "problem")] + certificates
+    return runs
+
+
+def test_random_bits_of_one_disk_of_format_1_change_no_answer(tmp_path: Path) -> None:
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path / "intact")
+    with start_stored_cluster(tmp_path / "intact") as cluster:
+        expected_runs = wait_until(lambda: read_ended_runs(cluster, 0))
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    path = tmp_path / "cluster/node-0/data/metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        keys = database.execute("SELECT key FROM metadata WHERE length(value) > 0").fetchall()
+    generator = random.Random(0)
+    for (key,) in generator.sample(keys, len(keys) // 2):
+        if key != b"identity":
+            flip_row_bit(tmp_path, 0, key.decode(), lambda row: generator.randrange(8 * len(row)))
+    with start_stored_cluster(tmp_path) as cluster:
+        for index in range(3):
+            read_runs = functools.partial(read_ended_runs, cluster, index)
+            assert wait_until(read_runs) == expected_runs

@@ -39,22 +39,25 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     : context_(context), blobs_(blobs), copies_(copies) {
   erase_orphaned_slices(context.metadata, stored_state);
   for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
-    const std::string run_id = stored.decided().summary().run_id();
-    if (!is_valid_register(stored.decided(), run_id)) continue;
-    if (!context.catalog.find(run_id)) unpublished_run_ids_.insert(run_id);
-    replicas_[run_id] = std::make_unique<RecordReplica>(
-        context, blobs, copies, ticks_, maintenance_,
-        RecordState(context.metadata, std::move(stored), stored_state),
-        /*is_caught_up=*/false);
+    if (!is_valid_register(stored.decided(), stored.decided().summary().run_id())) continue;
+    if (stored.is_unverified()) {
+      verifier_.add_record(stored, stored_state);
+    } else {
+      load_replica(std::move(stored), stored_state);
+    }
   }
   const auto set_handler = [&](pb::Envelope::BodyCase body_case, auto method) {
-    context.messenger.set_run_handler(body_case, [this, method](const pb::Envelope& message) {
+    const auto handle_message = [this, method](const pb::Envelope& message) {
       // Until the catalog is merged, a run may exist or be deleted without this node knowing.
       if (context_.is_ready && !is_fenced_for(message.run_id())) {
         (this->*method)(message);
       } else {
         context_.messenger.reply(Caller(message), {});
       }
+    };
+    context.messenger.set_run_handler(body_case, [=, this](const pb::Envelope& message) {
+      if (!verifier_.contains(message.run_id())) return handle_message(message);
+      verifier_.defer_call(message.run_id(), std::bind_front(handle_message, message));
     });
   };
   set_handler(pb::Envelope::kRecordSync, &RecordService::handle_sync);
@@ -73,6 +76,16 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
 }
 
+void RecordService::load_replica(pb::StoredRecord stored, const StoredState& stored_state) {
+  const std::string run_id = stored.decided().summary().run_id();
+  if (!context_.catalog.find(run_id)) unpublished_run_ids_.insert(run_id);
+  replicas_[run_id] = std::make_unique<RecordReplica>(
+      context_, blobs_, copies_, ticks_, maintenance_,
+      RecordState(context_.metadata, std::move(stored), stored_state),
+      /*is_caught_up=*/false);
+  if (context_.is_ready && lacks_register(run_id)) request_register(run_id);
+}
+
 size_t RecordService::get_active_record_count() const {
   return maintenance_.count_queued_records() +
          std::ranges::count_if(ticks_.get_run_ids(), [&](const std::string& run_id) {
@@ -81,7 +94,8 @@ size_t RecordService::get_active_record_count() const {
 }
 
 std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
-  std::vector<pb::RunSummary> runs;
+  std::vector<pb::RunSummary> runs = verifier_.list_summaries();
+  std::erase_if(runs, [&](const auto& summary) { return context_.catalog.find(summary.run_id()); });
   for (const std::string& run_id : unpublished_run_ids_) {
     const RecordState& state = replicas_.at(run_id)->get_state();
     if (is_created(state.get_summary())) {
@@ -103,7 +117,8 @@ std::string RecordService::find_held_run_id() const {
   for (const auto& [run_id, replica] : replicas_) {
     if (is_created(replica->get_state().get_summary()) && !replica->has_expired()) return run_id;
   }
-  return "";
+  const std::vector<pb::RunSummary> unverified_runs = verifier_.list_summaries();
+  return unverified_runs.empty() ? "" : unverified_runs.front().run_id();
 }
 
 void RecordService::recover_votes(const pb::RunSummary& summary) {
@@ -114,6 +129,7 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 
 void RecordService::handle_tick() {
   context_.run_ages.handle_tick();
+  verifier_.handle_tick();
   maintenance_.handle_tick();
   if (ticks_.take_invalidation()) {
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
@@ -168,7 +184,7 @@ void RecordService::maintain_record(const std::string& run_id) {
 
 bool RecordService::lacks_register(const std::string& run_id) {
   const pb::RunSummary* published = context_.catalog.find(run_id);
-  if (!published || published->is_deleted() ||
+  if (!published || published->is_deleted() || verifier_.contains(run_id) ||
       !is_holder(*published, context_.membership.get_self_reference())) {
     return false;
   }
@@ -216,7 +232,8 @@ bool RecordService::is_fenced_for(const std::string& run_id) {
 RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::Register& decided) {
   if (RecordReplica* replica = find_replica(run_id)) return replica;
   const pb::RunSummary* published = context_.catalog.find(run_id);
-  if (!is_valid_register(decided, run_id) || context_.catalog.is_deleted(run_id) ||
+  if (!is_valid_register(decided, run_id) || verifier_.contains(run_id) ||
+      context_.catalog.is_deleted(run_id) ||
       !is_holder(decided.summary(), context_.membership.get_self_reference()) ||
       (published && is_newer_summary(*published, decided.summary()) &&
        (!is_created(decided.summary()) ||
@@ -243,6 +260,10 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
     information.set_is_sender_caught_up(context_.is_caught_up);
     information.set_starts_hash(context_.membership.hash_starts());
   }
+  if (verifier_.contains(query.run_id())) {
+    verifier_.answer_query(query, information);
+    return true;
+  }
   RecordReplica* replica = find_replica(query.run_id());
   if (!replica) return false;
   const RecordState& state = replica->get_state();
@@ -262,6 +283,13 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
     replica->confirm_in_batch([](std::optional<int>) {});
   }
   if (run_query.include_register()) *information.mutable_decided() = state.get_register();
+  if (run_query.is_record_comparison()) {
+    *information.mutable_decided() = state.get_register();
+    for (const pb::SavedSlice& slice : state.get_slices()) {
+      if (slice.revision() > 0) *information.add_saved_slices() = slice;
+    }
+    information.set_is_record_caught_up(replica->is_caught_up());
+  }
   if (run_query.include_saved_slices()) {
     add_saved_slices(state, query, information);
     information.set_is_record_caught_up(replica->is_caught_up());

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/record/record_replica.h"
+#include "protocol/record/record_verifier.h"
 
 namespace parareal {
 
@@ -31,6 +32,7 @@ class RecordService {
   void handle_tick();
 
  private:
+  void load_replica(pb::StoredRecord stored, const StoredState& stored_state);
   RecordReplica* find_replica(const std::string& run_id);
   // Whether this node is fenced, and the run is new. A record that exists may need this node to
   // move.
@@ -63,6 +65,7 @@ class RecordService {
   BlobRestorer& copies_;
   TickSchedule ticks_{context_};
   MaintenanceQueue maintenance_{context_, std::bind_front(&RecordService::maintain_record, this)};
+  RecordVerifier verifier_{context_, std::bind_front(&RecordService::load_replica, this)};
   std::set<std::string> fetching_run_ids_;
   std::set<std::string> unpublished_run_ids_;  // Of the replicas that are not in the catalog.
   // The runs whose registers this node lacked during its catch-up. An old disk may have lost them.

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <climits>
+#include <deque>
 #include <map>
 #include <tuple>
 
 #include "protocol/placement/cpu_classes.h"
+#include "protocol/record/record_election.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/record/thinning_decision.h"
@@ -96,6 +98,34 @@ void merge_slices(const RunEvidence& evidence, RecoveredRun& run) {
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
 }
 
+RecordContent get_content(const pb::DirectoryInventory::Record& record) {
+  RecordContent content{record.stored().decided(), {}, !record.stored().is_unverified()};
+  for (const pb::SavedSlice& slice : record.slices())
+    content.slices[slice.certificate().slice_index()] = slice;
+  return content;
+}
+
+// Replaces each unverified record by the result of its election, which `elected_records` owns.
+RunEvidence elect_records(const RunEvidence& evidence,
+                          std::deque<pb::DirectoryInventory::Record>& elected_records) {
+  RunEvidence result = evidence;
+  for (auto& [generation, record] : result.generations_and_records) {
+    if (!record->stored().is_unverified()) continue;
+    std::vector<RecordContent> others;
+    for (const auto& [other_generation, other] : evidence.generations_and_records) {
+      if (other != record) others.push_back(get_content(*other));
+    }
+    RecordContent content = get_content(*record);
+    elect_record(content, others);
+    pb::DirectoryInventory::Record& elected = elected_records.emplace_back(*record);
+    *elected.mutable_stored()->mutable_decided() = content.value;
+    for (pb::SavedSlice& slice : *elected.mutable_slices())
+      slice = content.slices.at(slice.certificate().slice_index());
+    record = &elected;
+  }
+  return result;
+}
+
 RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
   const auto [published_generation, published] = find_latest_summary(evidence);
   const std::vector<Candidate> candidates =
@@ -151,7 +181,9 @@ RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
 
 }  // namespace
 
-RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms) {
+RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms) {
+  std::deque<pb::DirectoryInventory::Record> elected_records;
+  const RunEvidence evidence = elect_records(given_evidence, elected_records);
   RecoveredRun run = merge_replicas(evidence, wall_time_ms);
   pb::RunSummary& summary = *run.value.mutable_summary();
   // A reopened run, or a repeated delivery, needs states again, which the repair then recomputes.

@@ -50,6 +50,15 @@ class RunMergeTest : public testing::Test {
   RunEvidence evidence_;
 };
 
+TEST_F(RunMergeTest, DamagedRecordOfFormat1IsOutvoted) {
+  for (const char* name : {"c", "a", "a"}) {
+    pb::Register value = make_register(2, pb::RUN_STATE_COMPLETE);
+    value.mutable_definition()->mutable_job()->set_name(name);
+    add_record(value, {0, 1}).set_is_unverified(true);
+  }
+  EXPECT_EQ(merge_evidence().value.definition().job().name(), "a");
+}
+
 TEST_F(RunMergeTest, AcceptedCreationIsKept) {
   add_vote(make_register(1), 1);
   EXPECT_TRUE(merge_evidence().value.has_definition());
