@@ -953,6 +953,8 @@ components:
         manifest_sha256:
           $ref: "#/components/schemas/Sha256"
           description: The blob that lists all others. Without it, the registered model must have `sha256`.
+    TextsOrParameter:
+      anyOf: [{ type: array, items: { type: string } }, { $ref: "#/components/schemas/Parameter" }]
     Job:
       description: The job file's keys. Enumerations are accepted in any letter case.
       type: object
@@ -1020,6 +1022,7 @@ components:
         splitting: { type: boolean, default: true }
         max_gang_size: { type: integer, minimum: 1, maximum: 1000000 }
         slots_per_solve: { type: integer, minimum: 1, maximum: 1000000 }
+        step_multiple: { type: integer, minimum: 1, description: Of the first step of each slice of a command model. }
         tolerances:
           type: object
           additionalProperties: { type: number, minimum: 1.0e-30, maximum: 1.0e+30 }
@@ -1033,8 +1036,18 @@ components:
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
           type: object
+          description: >
+            With an array of strings as `command`, it has the keys of docs/command-models.md, and
+            `model_bundle` replaces `directory`.
           properties:
             name: { type: string, default: ocean-heat }
+            command: { anyOf: [{ type: array, items: { type: [string, number] } }, { $ref: "#/components/schemas/Parameter" }] }
+            state: { anyOf: [{ type: array, items: { type: [string, object] } }, { $ref: "#/components/schemas/Parameter" }] }
+            outputs: { $ref: "#/components/schemas/TextsOrParameter" }
+            logs: { $ref: "#/components/schemas/TextsOrParameter" }
+            launch_dependent_variables: { $ref: "#/components/schemas/TextsOrParameter" }
+            variables: { anyOf: [{ type: object }, { $ref: "#/components/schemas/Parameter" }] }
+            environment: { anyOf: [{ type: object }, { $ref: "#/components/schemas/Parameter" }] }
             inputs:
               type: object
               description: At most 32 inputs, and 768 further parts NAME.partN of split inputs.
@@ -1196,7 +1209,7 @@ components:
           items: { type: [number, "null"] }
         state_size_bytes: { type: integer }
         state_shape:
-          { type: array, items: { type: integer }, description: The last index varies fastest. }
+          { type: array, items: { type: integer }, description: "The last index varies fastest. Empty for a command model, whose states are tar archives of any size." }
         state_units: { type: string }
         overrides_sha256: { $ref: "#/components/schemas/Sha256", description: As submitted. }
         input_report: { type: array, items: { type: string }, description: As submitted. }
@@ -1316,7 +1329,7 @@ components:
         start_released: { const: true, description: Likewise for the start state. }
         start_holders: { $ref: "#/components/schemas/Strings" }
         start_holder_urls: { $ref: "#/components/schemas/Strings" }
-        diagnostics_sha256: { type: string, description: The blob with the slice's sums and snapshots. Absent without any. }
+        diagnostics_sha256: { type: string, description: "The blob with the slice's sums and snapshots, or a tar archive of a command model's outputs. Absent without any." }
         diagnostics_size_bytes: { type: integer }
         diagnostics_holders: { $ref: "#/components/schemas/Strings" }
         diagnostics_holder_urls: { $ref: "#/components/schemas/Strings" }

@@ -180,6 +180,7 @@ static void advance_model(Model* model, long step_count, long mean_steps) {
   const size_t value_count = (size_t)(model->row_count + 2) * model->size;
   double* mean = allocate_rows(model, model->row_count + 2);
   for (int index = 0; index < FIELD_COUNT; ++index) exchange_halos(model, model->fields[index]);
+  const double start_time_s = MPI_Wtime();
   for (long step = 0; step < step_count; ++step) {
     for (int index = 0; index < FIELD_COUNT; ++index) advance_field(model, index);
     for (size_t cell = 0; cell < value_count; ++cell)
@@ -192,6 +193,7 @@ static void advance_model(Model* model, long step_count, long mean_steps) {
     if (model->rank == 0) printf("step %ld: wrote %s\n", model->step_index, path);
     fflush(stdout);
   }
+  if (model->rank == 0) printf("the steps took %.2f s\n", MPI_Wtime() - start_time_s);
   free(mean);
 }
 

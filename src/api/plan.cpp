@@ -81,6 +81,16 @@ int64_t estimate_job_blob_bytes(std::span<const ForecastInput> inputs, int node_
   return size_bytes;
 }
 
+void warn_of_short_slices(const pb::Problem& problem, const SolverSample& sample, json& warnings) {
+  constexpr double kMaxLaunchShare = 0.05;
+  const double serial_s = sample.fine_step_s * static_cast<double>(problem.step_count());
+  const double launches_s = sample.launch_s * problem.slice_count();
+  if (problem.slice_count() == 1 || launches_s <= kMaxLaunchShare * serial_s) return;
+  warnings.push_back(fmt::format(
+      "a launch takes {:.2g} s besides its steps, which is {:.0f}% of a slice; use fewer slices",
+      sample.launch_s, 100 * launches_s / serial_s));
+}
+
 // `samples` is empty if none was requested.
 json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
                  const WorkloadForecast& forecast, bool includes_jobs) {
@@ -95,6 +105,8 @@ json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
     storage_bytes += run.storage_size_bytes;
     storage_transfer_s += run.storage_transfer_s;
     json& job = planned_jobs.emplace_back(format_planned_job(inputs[index].job, run));
+    if (!samples.empty() && samples[index])
+      warn_of_short_slices(inputs[index].job.problem(), *samples[index], job["warnings"]);
     if (includes_jobs) job["details"] = format_job_details(inputs[index].job);
     if (is_measured) job.update(format_duration(run.remaining_s));
     if (run.is_measured) {

@@ -11,6 +11,7 @@ namespace parareal {
 struct SolverSample {
   double fine_step_s = 0;
   double coarse_work_s = 0;  // Of the chain's solver, per fine step of its counted work.
+  double launch_s = 0;       // Of a command model. fine_step_s includes its share.
 };
 
 // What a task costs besides its computation. A solve that a node has timed includes it.

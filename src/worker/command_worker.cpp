@@ -48,6 +48,7 @@ Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
   const Result<CallCost> cost = fit_call_cost(time_launch, slice.step_count);
   RETURN_IF_ERROR(cost);
   response.set_fine_step_s(cost->step_s + cost->startup_s / static_cast<double>(slice.step_count));
+  response.set_launch_s(cost->startup_s);
   response.set_coarse_work_s(response.fine_step_s());
   return {};
 }

@@ -138,7 +138,7 @@ void sample_job(const asio::any_io_executor& executor, const BlobStore& store, W
       [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
         if (!response) return callback(response.error());
         callback(SolverSample{std::max(response->fine_step_s(), charge_s),
-                              std::max(response->coarse_work_s(), charge_s)});
+                              std::max(response->coarse_work_s(), charge_s), response->launch_s()});
       },
       &pool);
 }

@@ -5,6 +5,7 @@ import signal
 import time
 
 from selenium.webdriver.common.keys import Keys
+from support.command_models import write_counter_job
 from support.harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
 from support.scenarios import SLEEPING_JOB, TINY_JOB, submit_to_node
 
@@ -34,6 +35,15 @@ def test_map_shows_the_surface_of_the_fetched_state(browser, cluster, make_job, 
     assert cluster.read_json("status", run_id)["scheme"]["reason"] in browser.get_text("#detail")
     cluster.run(*shlex.split(browser.get_text("#fetch-command"))[1:], cwd=tmp_path)
     assert (tmp_path / f"{run_id}.nc").exists()
+    assert browser.get_log("browser") == []
+
+
+def test_command_model_has_a_fetch_command_and_no_map(browser, cluster, tmp_path):
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml"))
+    open_run(browser, cluster, run_id)
+    browser.wait_for_text("#map-label", "no map")
+    cluster.run(*shlex.split(browser.get_text("#fetch-command"))[1:], cwd=tmp_path)
+    assert (tmp_path / run_id / "run.json").exists()
     assert browser.get_log("browser") == []
 
 

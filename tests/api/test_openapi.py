@@ -12,6 +12,7 @@ import jsonschema
 import pytest
 from openapi_document import DOCUMENT, OPERATIONS, get_response_content, validate_json
 from prometheus_client.parser import text_string_to_metric_families
+from support.command_models import write_counter_job
 from support.harness import SLOW_JOB, SMALL_JOB, TIMEOUT_S, wait_until
 from support.stores import configure_stores
 
@@ -235,6 +236,16 @@ def test_document_and_node_have_the_same_limit_of_inputs(api, input_count, part_
     error = api.submit_job("openapi-inputs", job, expected_status=400)["error"]
     schema = DOCUMENT["components"]["schemas"]["Job"]["properties"]["model"]["properties"]["inputs"]
     assert ("at most" in error["message"]) == (len(inputs) > schema["maxProperties"])
+
+
+def test_command_model_is_described_as_documented(api, cluster, tmp_path):
+    model = {"environment": {"A": "b"}, "dt_s": 60, "start_date": "2000-01-01"}
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", model, step_multiple=2))
+    details = api.call("getRun", query={"job": 1}, run_id=run_id)
+    assert details["state_shape"] == []
+    resubmitted_run = api.submit_job(tmp_path.name, details["job"])
+    assert resubmitted_run["problem_sha256"] == details["problem_sha256"]
+    cluster.run("wait", resubmitted_run["run_id"])
 
 
 def test_submission_without_its_input_blob_is_refused(api):

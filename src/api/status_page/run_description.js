@@ -101,6 +101,7 @@ export function listFacts(run) {
 
 // The file is named by the ID, which needs no shell quoting.
 export function formatFetchCommand(run) {
-  const command = `parareal fetch ${run.run_id} --output ${run.run_id}.nc`;
+  const suffix = run.state_shape.length > 0 ? ".nc" : ""; // A command model writes a directory.
+  const command = `parareal fetch ${run.run_id} --output ${run.run_id}${suffix}`;
   return run.state === "complete" ? command : `${command} --partial`;
 }

@@ -126,6 +126,11 @@ export class SurfaceMap {
   }
 
   update(run, slices) {
+    if (run.state_shape.length === 0) {
+      this.#slider.disabled = true;
+      setText("map-title", "State");
+      return setText("map-label", "a command model's files have no map");
+    }
     this.#source = { run, slices };
     setText("map-title", run.job.model.name === "ocean-heat" ? "Surface temperature" : "State");
     this.#slider.disabled = slices.length === 0;

@@ -70,7 +70,10 @@ std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selec
 }  // namespace
 
 void OutputOptions::add_options(Command& command) {
-  command.add_option("--output", netcdf_path, "Write this CF NetCDF file, or Zarr for NAME.zarr")
+  command
+      .add_option(
+          "--output", netcdf_path,
+          "Write this CF NetCDF file, Zarr for NAME.zarr, or the directory of a command model")
       .add_option("--raw", raw_directory, "Write one float64 file per state into this directory")
       .add_option("--restart", restart_path,
                   "Write the last state as this NetCDF file, which continue_from.path takes")
