@@ -3,6 +3,7 @@
 import hashlib
 import io
 import json
+import subprocess
 import tarfile
 from collections.abc import Callable
 from pathlib import Path
@@ -140,6 +141,19 @@ def test_failed_launch_gives_no_result(
     assert expected_text in error
     assert "==> model.log <==" in error
     assert not (tmp_path / "result").exists()
+
+
+def test_program_needs_a_declared_library_path(client: Client, tmp_path: Path) -> None:
+    script = COUNTER_SCRIPT + "./helper"
+    arguments = ["serial", write_counter_job(tmp_path / "job.toml", script=script), "--step", 2]
+    (tmp_path / "library.c").write_text("int get_code(void) { return 0; }")
+    (tmp_path / "helper.c").write_text("int get_code(void); int main(void) { return get_code(); }")
+    for options in ["-shared -o libcode.so library.c", "-o counter/helper helper.c -L. -lcode"]:
+        subprocess.run(["cc", *options.split()], cwd=tmp_path, check=True)
+    assert "needs libcode.so" in client.run(*arguments, exit_code=2).stderr
+    config = f'variables.LD_LIBRARY_PATH = "{tmp_path}"'
+    (tmp_path / "counter/command.bundle.toml").write_text(config)
+    client.run(*arguments)
 
 
 def test_failed_run_keeps_its_saved_slices(

@@ -56,7 +56,8 @@ Result<void> LibraryCollector::add_model_libraries() {
   }
   const auto linked_files = add_closures(files);
   RETURN_IF_ERROR(linked_files);
-  if (source_.is_command()) return {};  // No host loads it, so its symbols are as they are outside.
+  // No host loads a command, so its symbols are as they are outside a bundle.
+  if (source_.is_command()) return refuse_missing_libraries(*linked_files);
   bool has_model = source_.is_python();
   for (const auto& [file, dependencies, closure] : *linked_files) {
     const bool is_model = file.get_model_layer_path() == source_.file_name;
@@ -75,6 +76,25 @@ Result<void> LibraryCollector::add_model_libraries() {
   return make_error(ErrorCode::kInvalidArgument,
                     "{} is not a shared library for x86-64, or lacks its section headers",
                     source_.file_name);
+}
+
+// A script can point the loader to a library of the model layer.
+Result<void> LibraryCollector::refuse_missing_libraries(
+    const std::vector<LinkedFile>& files) const {
+  std::set<std::string> own_names;
+  for (const auto& [path, file] : source_.tree.get_files())
+    own_names.insert(fs::path(path).filename());
+  for (const auto& [file, dependencies, closure] : files) {
+    if (dependencies.interpreter.empty()) continue;
+    for (const std::string& name : closure.missing_names) {
+      if (own_names.contains(name)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} needs {}, which the dynamic loader does not find; set "
+                        "variables.LD_LIBRARY_PATH in {}, or exclude the program there",
+                        file.source_path.string(), name, source_.get_config_name());
+    }
+  }
+  return {};
 }
 
 Result<void> LibraryCollector::add_environment_libraries(const LayerTree& environment_layer) {

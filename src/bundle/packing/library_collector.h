@@ -31,6 +31,7 @@ class LibraryCollector {
 
   // Returns those of `files` that are dynamically linked, and adds their libraries.
   Result<std::vector<LinkedFile>> add_closures(const std::vector<ResolvedFile>& files);
+  Result<void> refuse_missing_libraries(const std::vector<LinkedFile>& files) const;
   Result<void> add_closure(const LinkedFile& linked_file);
   Result<void> add_library(const ResolvedFile& library);
 
