@@ -648,6 +648,53 @@ paths:
           description: Every saved slice from `from` on; possibly none.
           content: { application/json: { schema: { $ref: "#/components/schemas/SliceList" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/runs/{run_id}/logs:
+    parameters:
+      - $ref: "#/components/parameters/RunId"
+    get:
+      operationId: getLogs
+      x-access: viewer
+      summary: The output of the run's model, ordered by slice, start of the task, and offset.
+      parameters:
+        - { name: slice, in: query, description: Only this slice's., schema: { type: integer, minimum: 0 } }
+        - name: cursor
+          in: query
+          description: >-
+            From an earlier response of any node, to get only newer entries. An entry can repeat, so
+            skip one that does not end after the last one of its stream.
+          schema: { type: string }
+        - name: wait_s
+          in: query
+          description: Waits up to this long for an entry, or for an active run to end.
+          schema: { type: number, minimum: 0, maximum: 60, default: 0 }
+      responses:
+        "200":
+          description: The log.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state, entries, cursor, unanswered_nodes]
+                properties:
+                  state: { type: string, description: The run's. }
+                  cursor: { type: string }
+                  unanswered_nodes: { type: array, items: { type: string }, description: Holders whose copies were not read. }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [slice_index, task, tile, node, started_at_ms, stream_id, offset_bytes, size_bytes, text]
+                      properties:
+                        slice_index: { type: integer }
+                        task: { type: string, examples: [fine, coarse] }
+                        tile: { type: boolean, description: The worker was a gang's member, and may have solved only a tile. }
+                        node: { type: string }
+                        started_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+                        stream_id: { type: string, description: Identifies one worker during one task. }
+                        offset_bytes: { type: integer, description: In the stream. A gap is output that was dropped. }
+                        size_bytes: { type: integer }
+                        text: { type: string, description: With U+FFFD for bytes that are not UTF-8. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/runs/{run_id}/delivery:
     parameters:
       - $ref: "#/components/parameters/RunId"

@@ -76,6 +76,7 @@ open ones.
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [named-tokens](named-tokens.md) | Where are tokens stored, and when is a revocation final? |
+| [run-logs](run-logs.md) | How does a model's output reach its analyst? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [study-timings](study-timings.md) | How long do a study's steps take through each client? |

@@ -18,7 +18,7 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, RunStatus, Token
+from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, LogEntry, RunStatus, Token
 from parareal.run import Run
 
 __all__ = [
@@ -29,6 +29,7 @@ __all__ = [
     "DataSet",
     "Delivery",
     "Demand",
+    "LogEntry",
     "PararealError",
     "RefusedError",
     "Run",

@@ -223,3 +223,32 @@ class Token:
             role=document["role"],
             created_at=_parse_time(document["created_at_ms"]),
         )
+
+
+@dataclass(frozen=True, slots=True)
+class LogEntry:
+    """Consecutive output of one worker during one task."""
+
+    slice_index: int
+    task: str
+    """Such as "fine" or "coarse"."""
+    node: str
+    started_at: datetime | None
+    """Of the task."""
+    stream_id: str
+    """Equal for all entries of that worker and task."""
+    omitted_bytes: int
+    """What the log lacks between the stream's previous entry and this one."""
+    text: str
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any], omitted_bytes: int) -> Self:
+        return cls(
+            slice_index=document["slice_index"],
+            task=document["task"],
+            node=document["node"],
+            started_at=_parse_time(document["started_at_ms"]),
+            stream_id=document["stream_id"],
+            omitted_bytes=omitted_bytes,
+            text=document["text"],
+        )

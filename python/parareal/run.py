@@ -21,12 +21,14 @@ from parareal._jobs import format_deadline
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
 from parareal.errors import RefusedError, RunFailedError, SubmissionWarning
-from parareal.records import FINAL_STATES, AcceptedSlice, Delivery, Priority, RunStatus
+from parareal.records import FINAL_STATES, AcceptedSlice, Delivery, LogEntry, Priority, RunStatus
 
 if TYPE_CHECKING:
     import xarray
 
 _LONG_POLL_S = 10.0
+# The last output of an ended run may still be on its way to the holders.
+_FINAL_LOG_POLL_S = 1.0
 _PREFETCH_COUNT = 4
 # A retry copies the job's inputs, and requeues its continuations.
 _RETRY_TIMEOUT_S = 280.0
@@ -128,6 +130,30 @@ class Run:
                     f"run {self.run_id} has delivered {delivery.slice_count} slices after "
                     f"timeout_s={timeout_s}{cause}"
                 )
+
+    def iterate_logs(
+        self, *, slice_index: int | None = None, follow: bool = False
+    ) -> Iterator[LogEntry]:
+        """Yields the model's output so far, by slice. With `follow`, goes on until the run ends."""
+        slice_query = "" if slice_index is None else f"&slice={slice_index}"
+        offsets_by_stream_id: dict[str, int] = {}
+        cursor, wait_s = "", 0.0
+        while True:
+            target = f"{self._target}/logs?cursor={cursor}&wait_s={wait_s}{slice_query}"
+            answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
+            for entry in answer["entries"]:
+                offset_bytes = offsets_by_stream_id.get(entry["stream_id"], 0)
+                if (end_offset_bytes := entry["offset_bytes"] + entry["size_bytes"]) > offset_bytes:
+                    offsets_by_stream_id[entry["stream_id"]] = end_offset_bytes
+                    yield LogEntry.parse_json(entry, entry["offset_bytes"] - offset_bytes)
+            if not follow or (wait_s == _FINAL_LOG_POLL_S and not answer["entries"]):
+                return
+            cursor = answer["cursor"]
+            wait_s = _FINAL_LOG_POLL_S if answer["state"] in FINAL_STATES else _LONG_POLL_S
+
+    def read_logs(self, *, slice_index: int | None = None) -> str:
+        """Returns the text of the entries of `iterate_logs`."""
+        return "".join(entry.text for entry in self.iterate_logs(slice_index=slice_index))
 
     def read_state(self, accepted_slice: AcceptedSlice) -> memoryview:
         """Downloads the slice's end state from a holder, and checks its digest.

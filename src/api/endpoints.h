@@ -56,6 +56,8 @@ Result<std::string> get_run_id(const Request& request);
 Endpoint update_run, hold_run, release_run;
 // retry_endpoint.cpp
 Endpoint retry_run;
+// log_endpoint.cpp
+Endpoint get_logs;
 // delivery_endpoints.cpp
 Endpoint get_delivery;
 // node_endpoints.cpp

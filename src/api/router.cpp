@@ -61,6 +61,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/runs/:run_id/retry", retry_run, kOwner},
     Route{"POST", "/v1/runs/:run_id/model", attach_model, kOwner},
     Route{"GET", "/v1/runs/:run_id/slices", list_slices, kViewer},
+    Route{"GET", "/v1/runs/:run_id/logs", get_logs, kViewer},
     Route{"GET", "/v1/runs/:run_id/delivery", get_delivery, kViewer},
     Route{"GET", "/v1/runs/:run_id/blobs/:sha256", download_blob, kViewer},
 };

@@ -67,10 +67,6 @@ json format_digest_prefixes(const google::protobuf::RepeatedPtrField<pb::Blob>& 
   return prefixes;
 }
 
-std::string format_task_kind(pb::TaskKind kind) {
-  return boost::to_lower_copy(boost::erase_first_copy(pb::TaskKind_Name(kind), "TASK_KIND_"));
-}
-
 // A number that identifies the node when the traces of several nodes are concatenated.
 uint32_t compute_trace_process_id(const std::string& node_name) {
   const Digest digest = compute_digest(node_name);
@@ -78,6 +74,10 @@ uint32_t compute_trace_process_id(const std::string& node_name) {
 }
 
 }  // namespace
+
+std::string format_task_kind(pb::TaskKind kind) {
+  return boost::to_lower_copy(boost::erase_first_copy(pb::TaskKind_Name(kind), "TASK_KIND_"));
+}
 
 bool is_active(const pb::RunStatus& run) {
   return !run.is_unavailable() && run.state() == pb::RUN_STATE_RUNNING;

@@ -17,6 +17,7 @@ inline constexpr std::array<std::string_view, 3> kNodeModeNames{"active", "drain
 
 bool is_active(const pb::RunStatus& run);
 std::string_view format_run_state(const pb::RunStatus& run);
+std::string format_task_kind(pb::TaskKind kind);
 
 // The fields that every answer about a run has.
 // Adds what `update`, `hold`, `retry` and an ensemble contribute to a run's status.

@@ -11,6 +11,7 @@ void add_commands(Command& root) {
   add_plan_command(root);
   add_inputs_command(root);
   add_watch_command(root);
+  add_logs_command(root);
   add_status_command(root);
   add_list_command(root);
   add_wait_command(root);

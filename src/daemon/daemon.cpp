@@ -24,6 +24,7 @@
 #include "daemon/metrics.h"
 #include "daemon/mount_record.h"
 #include "daemon/process_settings.h"
+#include "daemon/threaded_log_store.h"
 #include "host/scratch_directory.h"
 #include "job/cluster_id_key.h"
 #include "protocol/core/metadata_writer.h"
@@ -72,7 +73,7 @@ struct ExitStatus {
 
 // Has four main threads: the event loop (Node, messages, API, workers' channels), the transfer loop
 // (blob transfers and file operations), the blob maintainer and the metadata committer. Others pack
-// and unpack bundles.
+// and unpack bundles, and store the runs' logs.
 class Daemon {
  public:
   Daemon(DaemonConfig config, Logger& logger) : config_(std::move(config)), logger_(logger) {}
@@ -183,6 +184,7 @@ class Daemon {
     RETURN_IF_ERROR(store_result(BlobStore::open(directory / kBlobDirectoryName, kMinFreeBytes,
                                                  post_to_host(&NodeHost::handle_blob_lost)),
                                  store_));
+    log_store_.emplace(event_loop_, logger_, directory / kLogFileName);
     stored_state.blob_digests = store_->list_digests();
     blob_maintainer_.emplace(*store_, MaintenanceOptions{},
                              post_to_host(&NodeHost::handle_blob_synced),
@@ -303,6 +305,7 @@ class Daemon {
                                 *store_,
                                 *blob_maintainer_,
                                 *metadata_committer_,
+                                *log_store_,
                                 *transport_,
                                 *worker_pool_,
                                 *task_runner_,
@@ -426,6 +429,7 @@ class Daemon {
   asio::steady_timer handover_timer_{event_loop_};
   std::optional<MetadataCommitter> metadata_committer_;
   std::optional<BlobMaintainer> blob_maintainer_;
+  std::optional<ThreadedLogStore> log_store_;
   std::optional<WorkerPool> worker_pool_;
   std::optional<ProblemCompleter> problem_completer_;
   std::optional<TaskRunner> task_runner_;

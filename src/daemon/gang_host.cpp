@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "daemon/model_output.h"
+
 namespace parareal {
 
 GangHost::GangHost(const GangServices& services, TaskTrace& trace, std::function<Node*()> get_node)
-    : trace_(trace),
+    : event_loop_(services.event_loop),
+      trace_(trace),
       get_node_(std::move(get_node)),
       member_host_(services, {std::bind_front(&GangHost::handle_member_failed, this),
                               std::bind_front(&GangHost::handle_tile_started, this),
@@ -26,6 +29,11 @@ void GangHost::start_member(GangMemberId member_id, const std::string& run_id,
                             const std::shared_ptr<const pb::Job>& job) {
   members_.emplace(member_id, TracedMember{next_trace_id_--, run_id});
   member_host_.start_member(member_id, *job);
+  member_host_.capture_output(
+      member_id,
+      [this, run_id, is_tile = job->problem().max_tile_count() > 0](const pb::Task& task) {
+        return make_output_sink(event_loop_, get_node_, run_id, task, is_tile);
+      });
 }
 
 void GangHost::stop_member(GangMemberId member_id) {

@@ -50,6 +50,7 @@ class GangHost final : public GangEnvironment {
   void handle_attempt_failed(GangAttemptId attempt_id, const GangFailure& failure);
   void start_collector_span(const TracedAttempt& attempt);
 
+  const boost::asio::any_io_executor event_loop_;
   TaskTrace& trace_;
   const std::function<Node*()> get_node_;
   // Counts down, while the Node's task IDs count up.

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "daemon/model_output.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/core/timing.h"
 
@@ -18,7 +19,7 @@ constexpr int64_t kMinDiskTimeoutTickCount = 4;
 NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& stored_state)
     : services_(std::move(services)),
       trace_(kMaxTraceSpanCount),
-      gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
+      gang_host_(services_.gangs, trace_, [this] { return get_node(); }),
       tick_timer_(services_.event_loop),
       watchdog_(std::max(
           kMinDiskTimeoutTickCount,
@@ -233,7 +234,11 @@ void NodeHost::start_task(TaskId task_id, const std::string& run_id,
                           "cannot unpack the model's bundle: " + error->message));
     }
   }
-  services_.task_runner.start_task(task_id, job, task);
+  services_.task_runner.start_task(
+      task_id, job, task,
+      make_output_sink(
+          services_.event_loop.get_executor(), [this] { return get_node(); }, run_id, task,
+          /*is_tile=*/false));
 }
 
 void NodeHost::suspend_task(TaskId task_id) {

@@ -29,6 +29,7 @@ struct NodeServices {
   BlobStore& store;
   BlobMaintainer& blob_maintainer;
   MetadataCommitter& metadata_committer;
+  LogStore& log_store;
   Transport& transport;
   WorkerPool& worker_pool;
   TaskRunner& task_runner;
@@ -95,9 +96,12 @@ class NodeHost final : private Environment {
   void resume_task(TaskId task_id) override;
   void cancel_task(TaskId task_id) override;
   GangEnvironment* get_gang_environment() override { return &gang_host_; }
+  LogStore* get_log_store() override { return &services_.log_store; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
 
+  // Null once it has stopped.
+  Node* get_node() { return is_stopped_ ? nullptr : &*node_; }
   void schedule_tick(Duration delay);
   void add_disk_probes();
   // While its disk is hung, the node exchanges no messages, so that the cluster treats it as dead.

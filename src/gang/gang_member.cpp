@@ -55,13 +55,15 @@ pb::Problem make_probe_problem(const pb::Problem& problem, int slice_index) {
 class AttemptSolver final : private GangChannel {
  public:
   AttemptSolver(ModelInstance& model, const pb::Problem& problem, MemberAttempt& attempt,
-                TaskMeter& meter, MemberHistory& history, int session_socket)
+                TaskMeter& meter, MemberHistory& history, int session_socket,
+                const TaskListener& handle_task_start)
       : model_(model),
         problem_(problem),
         attempt_(attempt),
         meter_(meter),
         history_(history),
-        session_socket_(session_socket) {}
+        session_socket_(session_socket),
+        handle_task_start_(handle_task_start) {}
 
   // Returns only with an error, which may be the end of the attempt.
   Result<void> solve_commands() {
@@ -91,6 +93,7 @@ class AttemptSolver final : private GangChannel {
       RETURN_IF_ERROR(change_layout(command.description));
     }
     if (gang_) RETURN_IF_ERROR(choose_hints(command.description));
+    handle_task_start_(command.description.task());
     SessionPacket event;
     *event.message.mutable_tile_start() = command.description.task();
     send_packet(session_socket_, event);
@@ -302,6 +305,7 @@ class AttemptSolver final : private GangChannel {
   TaskMeter& meter_;
   MemberHistory& history_;
   const int session_socket_;
+  const TaskListener& handle_task_start_;
   const int member_index_ = attempt_.get_member_index();
   const int member_count_ = attempt_.get_member_count();
   bool has_own_core_ = false;  // The only core of a host is shared with the daemon.
@@ -320,7 +324,8 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
       meter_(settings),
       network_(settings.member_id(), session_socket_.get(), options, meter_) {}
 
-Result<void> GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
+Result<void> GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem,
+                                        const TaskListener& handle_task_start) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   model.set_has_artificial_cost(meter_.has_artificial_cost());
   SessionPacket event;
@@ -328,7 +333,8 @@ Result<void> GangMember::serve_attempts(ModelInstance& model, const pb::Problem&
   send_packet(session_socket_.get(), event);
   MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
-    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());
+    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get(),
+                         handle_task_start);
     Error error = solver.solve_commands().error();
     if (model.has_ended()) return error;
     attempt->report_solve_failure(error);

@@ -6,6 +6,8 @@
 
 namespace parareal {
 
+using TaskListener = std::function<void(const pb::Task&)>;
+
 class GangMember {
  public:
   // Answers its peers from now on, so the model may take any time to be created.
@@ -14,7 +16,9 @@ class GangMember {
 
   // Solves the commands of one attempt after another, until the daemon closes the session socket.
   // Fails if the model's process ends first.
-  Result<void> serve_attempts(ModelInstance& model, const pb::Problem& problem);
+  Result<void> serve_attempts(
+      ModelInstance& model, const pb::Problem& problem,
+      const TaskListener& handle_task_start = [](const pb::Task&) {});
   void wait_for_input(const std::function<void()>& wait_for_part) {
     meter_.wait_for_input(wait_for_part);
   }

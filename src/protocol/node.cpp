@@ -7,6 +7,8 @@
 #include "protocol/client/data_set_maintainer.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/log_keeper.h"
+#include "protocol/client/log_shipper.h"
 #include "protocol/client/thinned_pin_releaser.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
@@ -102,6 +104,7 @@ struct Node::Components {
     self_tester.handle_tick();
     slices.handle_tick();
     work_handover.handle_tick();
+    log_shipper.handle_tick();
     records.handle_tick();
     if (!runtime.is_compute_node()) releaser.handle_tick();
     data_sets.handle_tick();
@@ -187,6 +190,8 @@ struct Node::Components {
   DataSetMaintainer data_sets{context, records};
   ThinnedPinReleaser thinned_pins{context, blobs, copies};
   DepartureService departures{context, blobs, records};
+  LogShipper log_shipper{context};
+  LogKeeper log_keeper{context};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
   Instant space_published_at = last_tick_time;
@@ -285,6 +290,11 @@ void Node::handle_task_failed(TaskId task_id, TaskFailure failure, const std::st
       [&] { components_->scheduler.handle_failed(task_id, failure, message); });
 }
 
+void Node::handle_model_output(const std::string& run_id, const pb::LogChunk& chunk) {
+  components_->context.runtime.process_event(
+      [&] { components_->log_shipper.add_chunk(run_id, chunk); });
+}
+
 void Node::handle_gang_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
                                      const GangTiming& timing) {
   components_->context.runtime.process_event(
@@ -315,7 +325,9 @@ void Node::begin_handover() {
   components_->context.runtime.process_event([&] { components_->work_handover.begin(); });
 }
 
-bool Node::has_handed_over() const { return components_->work_handover.is_complete(); }
+bool Node::has_handed_over() const {
+  return components_->work_handover.is_complete() && components_->log_shipper.has_shipped_all();
+}
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 

@@ -87,7 +87,7 @@ TaskRunner::~TaskRunner() {
 }
 
 void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
-                            const pb::Task& task) {
+                            const pb::Task& task, OutputSink output_sink) {
   const auto active_task =
       std::make_shared<ActiveTask>(task_id, std::move(job), SuspendableTimer(event_loop_));
   CHECK(tasks_.emplace(task_id, active_task).second, "task_id={} was started twice", task_id);
@@ -96,6 +96,7 @@ void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
       fail_task(active_task, TaskFailure::kLocal, message);
     });
   }
+  if (active_task->worker) active_task->worker->get_output().begin_capture(std::move(output_sink));
 }
 
 Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description) {
@@ -143,6 +144,7 @@ void TaskRunner::choose_output_path(ActiveTask& task, const pb::Task& descriptio
 
 void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response) {
   task->timer.cancel();
+  if (task->worker) task->worker->get_output().end_capture();
   if (response && !is_valid_task_response(*response)) {
     response = make_error(ErrorCode::kModelFailure, "the model corrupted its worker's response");
   }
@@ -245,6 +247,7 @@ void TaskRunner::fail_task(const TaskPointer& task, TaskFailure failure,
 bool TaskRunner::end_task(ActiveTask& task) {
   if (std::exchange(task.has_ended, true)) return false;
   task.timer.cancel();
+  if (task.worker) task.worker->get_output().end_capture();
   // The worker's response handler holds the task, so keeping the worker would form a cycle.
   if (task.worker) std::exchange(task.worker, nullptr)->terminate();
   tasks_.erase(task.task_id);

@@ -29,7 +29,8 @@ class TaskRunner {
   // Cancels every task.
   ~TaskRunner();
 
-  void start_task(TaskId task_id, std::shared_ptr<const pb::Job> job, const pb::Task& task);
+  void start_task(TaskId task_id, std::shared_ptr<const pb::Job> job, const pb::Task& task,
+                  OutputSink output_sink = nullptr);
   // All three ignore a task that has ended.
   void suspend_task(TaskId task_id);
   void resume_task(TaskId task_id);

@@ -7,6 +7,7 @@ import time
 from selenium.webdriver.common.keys import Keys
 from support.command_models import write_counter_job
 from support.harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.scenarios import SLEEPING_JOB, TINY_JOB, submit_to_node
 
 
@@ -45,6 +46,21 @@ def test_command_model_has_a_fetch_command_and_no_map(browser, cluster, tmp_path
     cluster.run(*shlex.split(browser.get_text("#fetch-command"))[1:], cwd=tmp_path)
     assert (tmp_path / run_id / "run.json").exists()
     assert browser.get_log("browser") == []
+
+
+def test_page_shows_the_output_of_a_slice_as_text(
+    browser, start_cluster, model_directory, model_environment, make_job
+):
+    compile_slab_plugin(model_directory, 'printf("<b>step %ld</b>\\n", (long)first_step_index);')
+    cluster = start_cluster(3, environment=model_environment)
+    open_run(
+        browser, cluster, cluster.complete_run(make_job(**SLAB_JOB | {"steps": 8, "slices": 2}))
+    )
+    browser.wait_for_text("#log", "Model output")
+    browser.get_element("#log summary").click()
+    browser.wait_for_text("#log-text", "<b>step 4</b>")
+    browser.get_element("#log-slice").send_keys(Keys.ARROW_DOWN)
+    browser.wait_for_text("#log-text", "<b>step 0</b>")
 
 
 def test_page_follows_a_run_until_it_is_cancelled(browser, cluster, make_job):

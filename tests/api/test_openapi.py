@@ -185,6 +185,7 @@ def exercise_plugin_run(api):
     wait_until(lambda: api.call("getRun", run_id=run_id)["state"] == "complete", TIMEOUT_S)
     run = api.call("getRun", query={"job": 1}, run_id=run_id)
     assert run["model_description"] == planned_job["details"]["model_description"]
+    assert api.call("getLogs", query={"slice": 1}, run_id=run_id)["state"] == "complete"
     assert api.call("attachModel", {"model_bundle": bundle}, run_id=run_id)["attached"]
     other_keys = {"model_bundle": {"sha256": "0" * 64}}
     api.call("attachModel", other_keys, run_id=run_id, expected_status=409)

@@ -41,7 +41,7 @@ const drainPoller = new Poller({
   graceMs: RUN_GRACE_MS,
   handleUpdate,
 });
-const pollers = [clusterPoller, runPoller, drainPoller, runDetail.poller];
+const pollers = [clusterPoller, runPoller, drainPoller, runDetail.poller, runDetail.log.poller];
 
 function readFragment() {
   // A literal "+" in a token is not an encoded space.

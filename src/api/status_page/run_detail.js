@@ -8,6 +8,7 @@ import { Poller } from "./poller.js";
 import {
   describeProgress, describeScheme, formatFetchCommand, listFacts,
 } from "./run_description.js";
+import { RunLog } from "./run_log.js";
 import { SurfaceMap } from "./surface_map.js";
 import { renderSweepChart } from "./sweep_chart.js";
 
@@ -50,6 +51,7 @@ export class RunDetail {
     maxBackoffMs: GRACE_MS,
     handleUpdate: () => this.#render(),
   });
+  log = new RunLog();
   #surfaceMap = new SurfaceMap();
   #findRun;
   #isScrollPending = false;
@@ -107,6 +109,7 @@ export class RunDetail {
     getElement("fetch").hidden = run.accepted_count === 0;
     this.#renderCharts();
     this.#surfaceMap.update(run, slices);
+    this.log.update(run);
   }
 
   #renderCharts() {

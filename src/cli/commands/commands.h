@@ -12,6 +12,7 @@ void add_inputs_command(Command& parent);
 void add_input_commands(Command& parent);
 void add_token_commands(Command& parent);
 void add_watch_command(Command& parent);
+void add_logs_command(Command& parent);
 void add_status_command(Command& parent);
 void add_list_command(Command& parent);
 void add_wait_command(Command& parent);

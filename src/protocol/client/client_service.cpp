@@ -9,6 +9,7 @@
 #include "protocol/client/data_set_references.h"
 #include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/log_keeper.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/registered_model_vote.h"
 #include "protocol/client/request_proxy.h"
@@ -144,6 +145,8 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       if (request.fetch_blob().run_id().empty())
         return data_sets_.fetch_part(request.fetch_blob().digest(), handler);
       return fetch_blob(request.fetch_blob(), std::move(handler));
+    case pb::ClientRequest::kReadLog:
+      return read_log(context_, request.read_log(), handler);
     case pb::ClientRequest::kRenewUploads:
       return gather_blobs(context_, blobs_, exchange_, request.renew_uploads(), std::move(handler));
     case pb::ClientRequest::kConfirmRegisteredModel:

@@ -91,6 +91,7 @@ bool needs_storage_node(const pb::ClientRequest& request) {
   switch (request.request_case()) {
     case pb::ClientRequest::kGetCluster:
     case pb::ClientRequest::kFetchBlob:
+    case pb::ClientRequest::kReadLog:
     case pb::ClientRequest::kRenewUploads:
     case pb::ClientRequest::kTakeStartRequests:
     case pb::ClientRequest::kConfirmRegisteredModel:

@@ -59,9 +59,15 @@ GangMemberHost::Member* GangMemberHost::find_running_member(GangMemberId member_
 void GangMemberHost::stop_member(GangMemberId member_id) {
   if (const Member* member = find_running_member(member_id)) {
     statistics_.reserved_seconds_total += member->get_reserved_time_s();
+    member->worker->get_output().end_capture();
     member->session->end_session();
   }
   members_.erase(member_id);
+}
+
+void GangMemberHost::capture_output(GangMemberId member_id, OutputSinkFactory make_sink) {
+  if (const Member* member = find_running_member(member_id))
+    member->worker->get_output().begin_marked_capture(std::move(make_sink));
 }
 
 void GangMemberHost::fail_member(GangMemberId member_id, const Error& error) {
@@ -86,6 +92,7 @@ void GangMemberHost::handle_message(GangMemberId member_id, const pb::GangSessio
   } else if (message.has_tile_start()) {
     handlers_.handle_tile_started(member_id, message.tile_start());
   } else if (message.has_tile_end()) {
+    members_.at(member_id).worker->get_output().flush_capture();
     if (message.tile_end().is_finished()) {
       const pb::TileMeasurement& measurement = message.tile_end().measurement();
       statistics_.charged_work_total += measurement.charged_work();

@@ -48,6 +48,8 @@ class GangMemberHost {
   // See GangEnvironment.
   void start_member(GangMemberId member_id, const pb::Job& job);
   void stop_member(GangMemberId member_id);
+  // Until the member stops.
+  void capture_output(GangMemberId member_id, OutputSinkFactory make_sink);
 
   // Passes a connection from another node to its member, or closes it.
   void accept_connection(GangMemberId member_id, FileDescriptor socket);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "gang/coordinator_worker.h"
+#include "worker/process/task_marker.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
@@ -47,7 +48,7 @@ Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>
   RETURN_IF_ERROR(member_);
   RETURN_IF_ERROR(model);
   // After an error the daemon kills this process, which the other members then see.
-  RETURN_IF_ERROR((*member_)->serve_attempts(**model, problem));
+  RETURN_IF_ERROR((*member_)->serve_attempts(**model, problem, write_task_marker));
   member_->reset();
   malloc_trim(0);  // An idle worker keeps no tiles or link buffers.
   return {};

@@ -60,6 +60,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   // The last input provided for the current request, or null. A worker exits if that is corrupt.
   const BlobHandle& get_provided_input() const { return provided_input_; }
 
+  WorkerOutput& get_output() { return *output_; }
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
   bool is_creating_model() const { return creation_callback_ != nullptr; }
   // As of the last response, when no input was mapped; 0 before the first.
