@@ -1093,6 +1093,7 @@ components:
             outputs: { $ref: "#/components/schemas/TextsOrParameter" }
             logs: { $ref: "#/components/schemas/TextsOrParameter" }
             launch_dependent_variables: { $ref: "#/components/schemas/TextsOrParameter" }
+            volatile_attributes: { $ref: "#/components/schemas/TextsOrParameter" }
             variables: { anyOf: [{ type: object }, { $ref: "#/components/schemas/Parameter" }] }
             environment: { anyOf: [{ type: object }, { $ref: "#/components/schemas/Parameter" }] }
             inputs:

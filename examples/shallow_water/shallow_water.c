@@ -4,16 +4,19 @@
  *
  * It starts from a mound of water or from start.nc, writes mean_STEP.nc at the end of each
  * averaging period, and writes restart.nc when it ends. Like many ocean models, it does not save a
- * partial mean in its restart file. Each rank has a band of rows of an Arakawa C grid. */
+ * partial mean in its restart file, and it stamps its files with the wall clock. Each rank has a
+ * band of rows of an Arakawa C grid. */
 #include <math.h>
 #include <mpi.h>
 #include <netcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 enum { HEIGHT, X_VELOCITY, Y_VELOCITY, FIELD_COUNT };
 static const char* const FIELD_NAMES[FIELD_COUNT] = {"height", "x_velocity", "y_velocity"};
+static const char* const TITLE = "Rotating shallow water";
 static const double CELL_SIZE_M = 5000;
 static const double DEPTH_M = 50;
 static const double GRAVITY_M_S2 = 9.81;
@@ -154,6 +157,11 @@ static void write_file(const Model* model, const char* path, double* const* fiel
   const double time_s = model->dt_s * (double)model->step_index;
   check_netcdf(nc_create(path, NC_CLOBBER | NC_64BIT_OFFSET, &file), path);
   check_netcdf(nc_set_fill(file, NC_NOFILL, NULL), path);
+  const time_t wall_time = time(NULL);
+  char history[64];
+  const size_t history_length = strftime(history, sizeof(history), "%A %c", localtime(&wall_time));
+  check_netcdf(nc_put_att_text(file, NC_GLOBAL, "history", history_length, history), path);
+  check_netcdf(nc_put_att_text(file, NC_GLOBAL, "title", strlen(TITLE), TITLE), path);
   check_netcdf(nc_def_dim(file, "y", model->size, &dimensions[0]), path);
   check_netcdf(nc_def_dim(file, "x", model->size, &dimensions[1]), path);
   check_netcdf(nc_def_var(file, "time", NC_DOUBLE, 0, NULL, &time_variable), path);

@@ -1,1 +1,1 @@
-parareal_add_component(command DEPENDS parareal_host parareal_storage)
+parareal_add_component(command DEPENDS parareal_host parareal_restart parareal_storage)

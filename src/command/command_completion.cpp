@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "command/launch.h"
+#include "command/checked_launch.h"
 #include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
@@ -65,6 +65,8 @@ Result<CompletedProblem> complete_command_problem(const ModelImage& image, pb::P
       Launch::create(image, problem, get_step_range(problem, 0), initial_state);
   RETURN_IF_ERROR(launch);
   RETURN_IF_ERROR(check_program(image, **launch));
+  for (const pb::CommandModel::StateRule& rule : problem.model().command().state())
+    RETURN_IF_ERROR(render_expected_values(rule, (*launch)->get_variables()));
   RETURN_IF_ERROR(check_variables(problem.model().command(), **launch));
   // A variable can have another type in the later launches.
   RETURN_IF_ERROR(Launch::create(image, problem, get_step_range(problem, problem.slice_count() - 1),

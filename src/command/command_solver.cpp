@@ -1,8 +1,11 @@
 #include "command/command_solver.h"
 
 #include <algorithm>
-#include <fstream>
+#include <cstdio>
 
+#include "common/utf8.h"
+#include "host/scratch_directory.h"
+#include "restart/split_check.h"
 #include "scheme/model/task_execution.h"
 
 namespace parareal {
@@ -10,45 +13,51 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool has_line_with_text(const fs::path& path, const std::string& text) {
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    if (line.find(text) != std::string::npos) return true;
-  }
-  return false;
+using restart::LaunchFile;
+using restart::LaunchFiles;
+
+Result<BlobFile> archive_files(std::span<const LaunchFile> files, const fs::path& path) {
+  std::vector<ArchiveSource> sources;
+  for (const LaunchFile& file : files) sources.push_back({file.name, file.path});
+  return write_archive(std::move(sources), path);
 }
 
-Result<void> check_success_text(const pb::CommandModel& model, const Launch& launch) {
-  const auto has_text = [&](const ArchiveSource& log) {
-    return has_line_with_text(log.path, model.success());
-  };
-  if (model.success().empty() || std::ranges::any_of(launch.list_log_files(), has_text)) return {};
-  return make_error(ErrorCode::kModelFailure,
-                    "the command exited with code 0, but neither its output nor a file of "
-                    "model.logs has model.success={:?}",
-                    model.success());
+Result<SliceArchives> archive_slice(const LaunchFiles& files, const fs::path& state_path,
+                                    const fs::path& outputs_path) {
+  const Result<BlobFile> state = archive_files(files.state, state_path);
+  RETURN_IF_ERROR(state);
+  if (files.outputs.empty()) return SliceArchives{*state};
+  const Result<BlobFile> outputs = archive_files(files.outputs, outputs_path);
+  RETURN_IF_ERROR(outputs);
+  return SliceArchives{*state, *outputs};
 }
 
-Result<void> check_state_patterns(const pb::CommandModel& model, const Launch& launch) {
-  for (int index = 0; index < model.state_size(); ++index) {
-    const std::string& pattern = launch.get_plan().state_patterns[index];
-    const auto count = std::ranges::count_if(launch.list_state_files(), [&](const StateFile& file) {
-      return find_matching_pattern({pattern}, file.name).has_value();
-    });
-    if (count == 0) {
-      return make_error(ErrorCode::kModelFailure,
-                        "the command wrote no regular file that matches {:?} of model.state",
-                        pattern);
-    }
-    if (const std::string& read = model.state(index).read();
-        count > 1 && !read.empty() && read.find('*') == std::string::npos) {
-      return make_error(ErrorCode::kModelFailure,
-                        "the command wrote {} files that match {:?} of model.state; expected one, "
-                        "because read={:?} has no *",
-                        count, pattern, read);
+// Lets `files` outlive their launch.
+Result<void> move_files(LaunchFiles& files, const fs::path& directory) {
+  int file_count = 0;
+  for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
+    for (LaunchFile& file : *list) {
+      const fs::path source = std::exchange(file.path, directory / std::to_string(file_count++));
+      if (std::rename(source.c_str(), file.path.c_str()) != 0)
+        return make_errno_error("rename", source);
     }
   }
   return {};
+}
+
+restart::SplitCheckOptions make_split_check_options(const pb::Problem& problem) {
+  const pb::CommandModel& model = problem.model().command();
+  restart::SplitCheckOptions options{
+      .boundary_steps = {get_step_range(problem, 0).first_step_index},
+      .step_multiple = std::max<int64_t>(problem.step_multiple(), 1),
+      .output_patterns = {model.outputs().begin(), model.outputs().end()},
+      .launch_dependent_variables = {model.launch_dependent_variables().begin(),
+                                     model.launch_dependent_variables().end()}};
+  for (int index = 0; index < problem.slice_count(); ++index) {
+    options.boundary_steps.push_back(options.boundary_steps.back() +
+                                     get_step_range(problem, index).step_count);
+  }
+  return options;
 }
 
 Result<BlobFile> copy_blob_file(const BlobFile& source, const fs::path& path) {
@@ -76,32 +85,54 @@ CommandTaskOutput make_task_output(const SliceArchives& archives, int64_t step_c
 Result<SliceArchives> CommandSolver::solve(StepRange steps, const BlobFile& start_state,
                                            const fs::path& state_path,
                                            const fs::path& outputs_path) const {
+  if (const StepRange first = get_step_range(problem_, 0);
+      steps.first_step_index == first.first_step_index && steps.step_count == first.step_count) {
+    const Result<fs::path> directory = create_scratch_directory();
+    RETURN_IF_ERROR(directory);
+    Result<SliceArchives> archives =
+        solve_with_split_check(start_state, *directory, state_path, outputs_path);
+    remove_scratch_directory(*directory);
+    return archives;
+  }
   const Result<std::unique_ptr<Launch>> launch =
       Launch::create(image_, problem_, steps, &start_state);
   RETURN_IF_ERROR(launch);
-  if (const Result<void> outcome = run_and_check_launch(**launch); !outcome) {
-    RETURN_IF_ERROR(check_interrupt_());
-    return make_error(outcome.error().code, "in the launch from step {} to {}, {}",
-                      steps.first_step_index, steps.first_step_index + steps.step_count,
-                      outcome.error().message);
-  }
-  const std::vector<StateFile>& state_files = (*launch)->list_state_files();
-  const Result<BlobFile> state =
-      write_archive({state_files.begin(), state_files.end()}, state_path);
-  RETURN_IF_ERROR(state);
-  if ((*launch)->list_output_files().empty()) return SliceArchives{*state};
-  const Result<BlobFile> outputs = write_archive((*launch)->list_output_files(), outputs_path);
-  RETURN_IF_ERROR(outputs);
-  return SliceArchives{*state, *outputs};
+  const Result<LaunchFiles> files = run_launch(**launch, /*time_zone=*/"");
+  RETURN_IF_ERROR(files);
+  return archive_slice(*files, state_path, outputs_path);
 }
 
-Result<void> CommandSolver::run_and_check_launch(Launch& launch) const {
-  RETURN_IF_ERROR(image_.check_files());
-  const Result<void> outcome = launch.run([this](pid_t) { return check_interrupt_(); });
-  RETURN_IF_ERROR(image_.check_files());
-  RETURN_IF_ERROR(outcome);
-  RETURN_IF_ERROR(check_success_text(problem_.model().command(), launch));
-  return check_state_patterns(problem_.model().command(), launch);
+Result<LaunchFiles> CommandSolver::run_launch(Launch& launch, const std::string& time_zone) const {
+  return run_checked_launch(launch, image_, problem_.model().command(), check_interrupt_,
+                            time_zone);
+}
+
+Result<SliceArchives> CommandSolver::solve_with_split_check(const BlobFile& start_state,
+                                                            const fs::path& scratch_directory,
+                                                            const fs::path& state_path,
+                                                            const fs::path& outputs_path) const {
+  int64_t launched_step_count = 0;
+  const auto run_request = [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
+    const StepRange steps{request.start_step, request.end_step - request.start_step};
+    launched_step_count += steps.step_count;
+    const Result<BlobFile> state =
+        request.previous ? archive_files(request.previous->state, scratch_directory / "state")
+                         : start_state;
+    RETURN_IF_ERROR(state);
+    const Result<std::unique_ptr<Launch>> launch = Launch::create(image_, problem_, steps, &*state);
+    RETURN_IF_ERROR(launch);
+    Result<LaunchFiles> files = run_launch(**launch, request.time_zone);
+    if (files) RETURN_IF_ERROR(move_files(*files, request.directory));
+    return files;
+  };
+  const Result<restart::SplitCheckResult> check =
+      restart::check_split(make_split_check_options(problem_), scratch_directory, run_request);
+  RETURN_IF_ERROR(check);
+  Result<SliceArchives> archives = archive_slice(check->first_slice, state_path, outputs_path);
+  RETURN_IF_ERROR(archives);
+  archives->check_step_count = launched_step_count - get_step_range(problem_, 0).step_count;
+  archives->check_summary = check->summary;
+  return archives;
 }
 
 Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
@@ -124,8 +155,13 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
   const StepRange steps = get_step_range(problem_, task.slice_index());
   const Result<SliceArchives> archives =
       solve(steps, inputs.front(), get_output_path(0), get_output_path(1));
+  if (!archives && archives.error().code == ErrorCode::kInvalidArgument) {
+    CommandTaskOutput refusal;  // Every host would give it, so it is the task's value.
+    refusal.result.set_failure(escape_invalid_utf8(archives.error().message));
+    return refusal;
+  }
   RETURN_IF_ERROR(archives);
-  return make_task_output(*archives, steps.step_count);
+  return make_task_output(*archives, steps.step_count + archives->check_step_count);
 }
 
 }  // namespace parareal

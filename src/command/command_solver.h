@@ -7,13 +7,17 @@
 #include <span>
 #include <vector>
 
-#include "command/launch.h"
+#include "command/checked_launch.h"
 
 namespace parareal {
 
 struct SliceArchives {
   BlobFile state;
   std::optional<BlobFile> outputs{};  // Absent if the launch has written none.
+  // Only the first slice has these: the further steps that the split check has run, and its
+  // finding.
+  int64_t check_step_count = 0;
+  std::string check_summary{};
 };
 
 struct CommandTaskOutput {
@@ -24,7 +28,6 @@ struct CommandTaskOutput {
 class CommandSolver {
  public:
   using OutputPathGetter = std::function<std::filesystem::path(int output_index)>;
-  using InterruptCheck = std::function<Result<void>()>;
 
   // `problem` is complete. An error of `check_interrupt` ends a launch within a second.
   CommandSolver(
@@ -36,6 +39,7 @@ class CommandSolver {
 
   // Runs one launch, and writes its archives to the two paths. A failure of the model gives
   // kModelFailure. It may be a fault of this host, and so is not the slice's value. Thread-safe.
+  // The steps of the first slice also run the split check, whose refusal is kInvalidArgument.
   Result<SliceArchives> solve(StepRange steps, const BlobFile& start_state,
                               const std::filesystem::path& state_path,
                               const std::filesystem::path& outputs_path) const;
@@ -46,7 +50,11 @@ class CommandSolver {
                                      const OutputPathGetter& get_output_path) const;
 
  private:
-  Result<void> run_and_check_launch(Launch& launch) const;
+  Result<restart::LaunchFiles> run_launch(Launch& launch, const std::string& time_zone) const;
+  Result<SliceArchives> solve_with_split_check(const BlobFile& start_state,
+                                               const std::filesystem::path& scratch_directory,
+                                               const std::filesystem::path& state_path,
+                                               const std::filesystem::path& outputs_path) const;
 
   const ModelImage image_;
   const pb::Problem problem_;

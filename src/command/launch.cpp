@@ -44,10 +44,11 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
   return launch;
 }
 
-Result<void> Launch::run(const CommandMonitor& monitor) {
+Result<void> Launch::run(const CommandMonitor& monitor, const std::string& time_zone) {
   ModelImage image = image_;
   // Each MPI process would report that a sandbox has no /sys, which unbound ranks do not need.
   image.variables.emplace("HWLOC_HIDE_ERRORS", "2");
+  if (!time_zone.empty()) image.variables.emplace("TZ", time_zone);
   for (const auto& [name, value] : plan_.environment) image.variables[name] = value;
   const Result<void> outcome = run_model_command(image, {plan_.arguments, get_work_directory()},
                                                  log_files_.front().path, monitor);

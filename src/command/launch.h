@@ -24,7 +24,8 @@ class Launch {
   ~Launch();
 
   // As run_model_command. Then copies the end of each log file to standard error. Call it once.
-  Result<void> run(const CommandMonitor& monitor);
+  // Unless `time_zone` is empty or the model has its own TZ, it is the value of that variable.
+  Result<void> run(const CommandMonitor& monitor, const std::string& time_zone = "");
 
   // These list the regular files that `run` has written, also if it failed, and no file twice.
   const std::vector<StateFile>& list_state_files() const { return state_files_; }
@@ -35,6 +36,8 @@ class Launch {
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
   const TemplateVariables& get_variables() const { return variables_; }
+  // Holds the work directory and the command's standard output.
+  const std::filesystem::path& get_scratch_directory() const { return scratch_directory_; }
   std::filesystem::path get_work_directory() const { return scratch_directory_ / "run"; }
   // The variables that any template has read.
   std::set<std::string> list_used_variables() const;

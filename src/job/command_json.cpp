@@ -18,6 +18,7 @@ constexpr size_t kMaxTextSizeBytes = 4096;
 constexpr size_t kMaxElementCount = 256;
 constexpr double kMinStepDurationS = 1e-12;
 constexpr double kMaxStepDurationS = 1e12;
+constexpr double kMaxProgressTimeoutS = 30 * 86400;
 // The first six are indexed by Calendar::Kind. The others are CF's synonyms.
 constexpr std::array<std::string_view, 9> kCalendarNames{
     "standard", "proleptic_gregorian", "julian",  "noleap", "all_leap",
@@ -156,6 +157,8 @@ void read_command_model(JsonReader& table, pb::CommandModel& model) {
   read_variables(table, model);
   read_named_templates(table, "environment", *model.mutable_environment());
   read_texts(table, "launch_dependent_variables", *model.mutable_launch_dependent_variables());
+  read_texts(table, "volatile_attributes", *model.mutable_volatile_attributes());
+  model.set_progress_timeout_s(table.get_number("progress_timeout_s", 1, kMaxProgressTimeoutS, 0));
   read_clock(table, model);
   for (const std::string& key : table.get_unread_keys()) {
     if (key == "step_multiple" || key == "slots_per_solve")
@@ -181,6 +184,10 @@ json format_command_model(const pb::CommandModel& model) {
     table["environment"] = format_named_templates(model.environment());
   if (!model.launch_dependent_variables().empty())
     table["launch_dependent_variables"] = model.launch_dependent_variables();
+  if (!model.volatile_attributes().empty())
+    table["volatile_attributes"] = model.volatile_attributes();
+  if (model.progress_timeout_s() > 0)
+    table["progress_timeout_s"] = format_number(model.progress_timeout_s());
   if (model.dt_s() > 0) table["dt_s"] = format_number(model.dt_s());
   if (!model.start_date().empty()) table["start_date"] = model.start_date();
   if (model.calendar() != 0) table["calendar"] = get_choice_name(kCalendarNames, model.calendar());

@@ -51,9 +51,12 @@ nlohmann::json format_report_json(const Report& report) {
 }
 
 std::string format_report_text(const Report& report) {
-  std::string text = fmt::format("Model {} version {}: value_count={}, {:.3g} s per fine solve\n",
-                                 report.model_name, report.model_version, report.value_count,
-                                 report.slice_duration_s);
+  std::string text = fmt::format("Model {}\n", report.model_name);
+  if (report.value_count > 0) {
+    text = fmt::format("Model {} version {}: value_count={}, {:.3g} s per fine solve\n",
+                       report.model_name, report.model_version, report.value_count,
+                       report.slice_duration_s);
+  }
   for (const Finding& finding : report.findings) {
     text += fmt::format("  {:<8} {:<14} {}\n", get_verdict_name(finding.verdict), finding.name,
                         finding.detail);

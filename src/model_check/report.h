@@ -36,13 +36,13 @@ struct Prediction {
 struct Report {
   std::string model_name;
   std::string model_version;
-  int64_t value_count = 0;
+  int64_t value_count = 0;      // 0 for a command model.
   double slice_duration_s = 0;  // Of one fine solve, without artificial cost.
   double max_growth = 0;        // Of a sample perturbation within one slice.
-  std::vector<Finding> findings;
-  std::vector<CoarseSolverReport> coarse_solvers;
-  std::optional<Prediction> prediction;  // Absent if a check failed.
-  std::vector<std::string> warnings;
+  std::vector<Finding> findings{};
+  std::vector<CoarseSolverReport> coarse_solvers{};
+  std::optional<Prediction> prediction{};  // Absent if a check failed.
+  std::vector<std::string> warnings{};
 
   bool is_passed() const;
 };

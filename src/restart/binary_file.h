@@ -18,7 +18,7 @@ Result<void> visit_file_blocks(
 // Returns fewer than `size_bytes` at the end of the file.
 Result<std::string> read_file_range(const LaunchFile& file, int64_t offset, size_t size_bytes);
 
-// Both require a type that validate_value_type accepts.
+// Both require the type "<f4", "<f8", ">f4" or ">f8".
 size_t get_value_size_bytes(std::string_view type);
 // Ignores a partial value at the end.
 std::vector<double> decode_values(std::string_view bytes, std::string_view type);

@@ -11,6 +11,11 @@
 namespace parareal::restart {
 namespace {
 
+// Those of CF, ACDD, CMIP and XIOS. A change would change the results of stored jobs.
+constexpr std::string_view kStampAttributes[] = {"creation_date", "date_created", "date_modified",
+                                                 "history",       "timeStamp",    "tracking_id",
+                                                 "uuid"};
+
 // Writes a copy by a sequence of library calls that depends only on the source's content.
 class FileCopier {
  public:
@@ -55,7 +60,8 @@ class FileCopier {
     return format_ == NC_FORMAT_NETCDF4 || format_ == NC_FORMAT_NETCDF4_CLASSIC;
   }
   bool is_volatile(const std::string& name) const {
-    return std::ranges::count(volatile_attributes_, name) > 0;
+    return std::ranges::count(kStampAttributes, name) > 0 ||
+           std::ranges::count(volatile_attributes_, name) > 0;
   }
 
   Result<void> check_status(int status) const {
@@ -180,11 +186,6 @@ class FileCopier {
 };
 
 }  // namespace
-
-std::vector<std::string> list_default_volatile_attributes() {
-  return {"creation_date", "date_created", "date_modified", "history",
-          "timeStamp",     "tracking_id",  "uuid"};
-}
 
 Result<void> canonicalize_file(const LaunchFile& file,
                                std::span<const std::string> volatile_attributes) {

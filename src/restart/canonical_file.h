@@ -3,21 +3,17 @@
 
 #include <span>
 #include <string>
-#include <vector>
 
 #include "common/result.h"
 #include "restart/launch_file.h"
 
 namespace parareal::restart {
 
-// The default of model.volatile_attributes.
-std::vector<std::string> list_default_volatile_attributes();
-
 // Replaces a NetCDF file by a copy in the same format without the attributes, of any group or
-// variable, that `volatile_attributes` names. The copy's bytes depend only on the remaining content
-// and, for NetCDF-4, on the versions of the libraries. Leaves other files unchanged. Needs disk
-// space for the copy beside the file, and memory for a few blocks of values. Fails with
-// kModelFailure if the file is invalid.
+// variable, that `volatile_attributes` names or that usually hold stamps, such as `history`. The
+// copy's bytes depend only on the remaining content and, for NetCDF-4, on the versions of the
+// libraries. Leaves other files unchanged. Needs disk space for the copy beside the file, and
+// memory for a few blocks of values. Fails with kModelFailure if the file is invalid.
 Result<void> canonicalize_file(const LaunchFile& file,
                                std::span<const std::string> volatile_attributes);
 

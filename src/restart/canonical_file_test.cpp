@@ -15,7 +15,7 @@ class CanonicalFileTest : public testing::Test {
  protected:
   std::filesystem::path get_path(const char* name) const { return directory_.get_path() / name; }
   static std::string read_canonical_content(const LaunchFile& file) {
-    EXPECT_EQ(get_error_message(canonicalize_file(file, list_default_volatile_attributes())), "");
+    EXPECT_EQ(get_error_message(canonicalize_file(file, {})), "");
     return read_content(file);
   }
 

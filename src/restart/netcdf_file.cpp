@@ -52,7 +52,6 @@ herr_t find_external_reference(hid_t group, const char* name, const H5L_info_t* 
 // This process is outside the model's sandbox, so it must not read the files that an HDF5 file
 // names. NetCDF writes no such reference.
 Result<bool> has_external_references(const LaunchFile& file) {
-  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
   const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
   herr_t status = -1;
   if (root >= 0) {
@@ -177,6 +176,7 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
   RETURN_IF_ERROR(format);
   if (*format == Format::kOther) return netcdf;
   RETURN_IF_ERROR(load_netcdf_library());
+  const auto lock = lock_netcdf_library();
   if (*format == Format::kHdf5) {
     const Result<bool> has_references = has_external_references(file);
     RETURN_IF_ERROR(has_references);

@@ -1,5 +1,4 @@
-// The stored values of a NetCDF file that a model has written, without unpacking or masking. The
-// library is not thread-safe, so no other thread may use it meanwhile.
+// The stored values of a NetCDF file that a model has written, without unpacking or masking.
 #pragma once
 
 #include <functional>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "netcdf_library/library_lock.h"
 #include "restart/launch_file.h"
 
 namespace parareal::restart {
@@ -50,6 +50,7 @@ struct NetcdfVariable {
   std::string first_dimension_name{};
 };
 
+// Other threads wait for the library while it exists.
 class NetcdfFile {
  public:
   // Returns null for another format. That includes any file with a declared type, HDF5 that
@@ -68,6 +69,7 @@ class NetcdfFile {
   explicit NetcdfFile(int id) : id_(id) {}
   void add_group(int group_id, const std::string& prefix, std::vector<int> unlimited_ids);
 
+  const std::unique_lock<std::recursive_mutex> lock_ = lock_netcdf_library();
   const int id_;
   std::vector<int> group_ids_;
   std::vector<NetcdfVariable> variables_;

@@ -39,7 +39,7 @@ class SplitCheckTest : public testing::Test {
         request.directory / fmt::format("means_{}", has_step_in_name_ ? request.start_step : 0);
     files.outputs = {is_netcdf_ ? write_series_file(path, means) : write_text_file(path, table)};
     files.outputs[0].pattern = "means_*";
-    RETURN_IF_ERROR(canonicalize_file(files.outputs[0], list_default_volatile_attributes()));
+    RETURN_IF_ERROR(canonicalize_file(files.outputs[0], {}));
     return files;
   }
 

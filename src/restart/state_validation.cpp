@@ -83,12 +83,6 @@ Result<void> check_last_value(const LaunchFile& file, const NetcdfVariable* vari
 
 }  // namespace
 
-Result<void> validate_value_type(std::string_view type) {
-  if (type == "<f4" || type == "<f8" || type == ">f4" || type == ">f8") return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    R"(type="{}" is unknown; expected "<f4", "<f8", ">f4" or ">f8")", type);
-}
-
 Result<void> validate_state_file(const LaunchFile& file,
                                  const std::map<std::string, double>& expected_values) {
   const Result<std::unique_ptr<NetcdfFile>> netcdf = NetcdfFile::open(file);

@@ -3,15 +3,11 @@
 
 #include <map>
 #include <string>
-#include <string_view>
 
 #include "common/result.h"
 #include "restart/launch_file.h"
 
 namespace parareal::restart {
-
-// Accepts "<f4", "<f8", ">f4" and ">f8". Fails with kInvalidArgument.
-Result<void> validate_value_type(std::string_view type);
 
 // Fails with kModelFailure if the file is truncated, if it is NetCDF or has a type and a value is
 // not finite, or if the last value of a NetCDF variable differs from its entry in

@@ -77,7 +77,6 @@ TEST_F(StateValidationTest, ReadsBinaryFilesInTheirDeclaredType) {
   EXPECT_THAT(validate_bytes(std::string("\0\0\x80\x7f", 4), "<f4"), HasSubstr("inf at index 0"));
   EXPECT_THAT(validate_bytes("12345", "<f4"), HasSubstr("has 5 bytes"));
   EXPECT_THAT(validate_bytes("", "<f4"), HasSubstr("has 0 bytes"));
-  EXPECT_FALSE(validate_value_type("f8"));
 }
 
 }  // namespace

@@ -60,7 +60,8 @@ def test_launch_gets_its_files_and_keeps_only_those_that_it_wrote(
 read table < data/table.txt
 read count < INPUT/a.count
 echo $((count + {{step_count}})) > RESTART/a.count
-echo "$table $MODE $1 {{start_date:%Y%m%d}} {{end_date}} {{levels:.1f}}" > report.txt
+echo "$MODE start on {{start_date:%Y%m%d}}"
+echo "$table $1 {{end_date}} {{levels:.1f}}" > report.txt
 """
     model = {
         "command": ["./run.sh", "{{end_step*dt_s/3600:05}}"],
@@ -84,12 +85,13 @@ echo "$table $MODE $1 {{start_date:%Y%m%d}} {{end_date}} {{levels:.1f}}" > repor
         (tmp_path / "counter" / name).parent.mkdir(exist_ok=True)
         (tmp_path / "counter" / name).write_text(f"{text}\n")
     client = Client(None, UNISOLATED_ENVIRONMENT if isolation == "none" else ISOLATED_ENVIRONMENT)
-    client.run("serial", job_path, "--raw", tmp_path / "result")
+    log = client.run("serial", job_path, "--raw", tmp_path / "result").stderr
+    assert "cold start on 20010229\nwarm start on 20010301\n" in log
     assert read_files(tmp_path / "result", "*/*/**/*") == {
         "slice_00000/state/RESTART/a.count": b"102\n",
-        "slice_00000/outputs/report.txt": b"t cold 00048 20010229 2001-03-01 00:00:00 1.0, 2.5\n",
+        "slice_00000/outputs/report.txt": b"t 00048 2001-03-01 00:00:00 1.0, 2.5\n",
         "slice_00001/state/RESTART/a.count": b"104\n",
-        "slice_00001/outputs/report.txt": b"t warm 00096 20010301 2001-03-03 00:00:00 1.0, 2.5\n",
+        "slice_00001/outputs/report.txt": b"t 00096 2001-03-03 00:00:00 1.0, 2.5\n",
     }
 
 

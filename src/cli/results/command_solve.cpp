@@ -20,13 +20,13 @@ Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::P
                                         const BlobFile& start_state) {
   StepRange steps = get_step_range(problem, slice_index);
   steps.step_count = end_step_index - steps.first_step_index;
-  std::optional<BlobFile> outputs;
+  SliceArchives solved;
   const Result<TemporaryBlob> state =
       create_temporary_blob([&](const std::filesystem::path& path) -> Result<BlobFile> {
         const Result<SliceArchives> archives =
             solver.solve(steps, start_state, path, path.parent_path() / kOutputsDirectoryName);
         RETURN_IF_ERROR(archives);
-        outputs = archives->outputs;
+        solved = *archives;
         return archives->state;
       });
   RETURN_IF_ERROR(state);
@@ -34,11 +34,11 @@ Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::P
   certificate.set_slice_index(slice_index);
   *certificate.mutable_start_state() = describe_blob_file(start_state);
   *certificate.mutable_output() = describe_blob_file(**state);
-  if (outputs) *certificate.mutable_diagnostics() = describe_blob_file(*outputs);
+  if (solved.outputs) *certificate.mutable_diagnostics() = describe_blob_file(*solved.outputs);
   certificate.set_predecessor_output_digest(start_state.digest);
-  certificate.set_work(static_cast<double>(steps.step_count));
+  certificate.set_work(static_cast<double>(steps.step_count + solved.check_step_count));
   certificate.set_fine_solve_count(1);
-  return SolvedSlice{certificate, *state, outputs};
+  return SolvedSlice{certificate, *state, solved.outputs, solved.check_summary};
 }
 
 Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& options,

@@ -10,6 +10,7 @@ struct SolvedSlice {
   pb::Certificate certificate;
   TemporaryBlob state;
   std::optional<BlobFile> outputs;  // Exists as long as `state` does.
+  std::string check_summary{};      // As in SliceArchives.
 };
 
 // `job` is complete. Refuses a job of another CPU class. An interrupt ends the solver's launches.

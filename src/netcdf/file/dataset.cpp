@@ -1,6 +1,5 @@
 #include "netcdf/file/dataset.h"
 
-#include <H5Epublic.h>
 #include <fmt/ranges.h>
 #include <netcdf.h>
 
@@ -8,24 +7,15 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <limits>
-#include <mutex>
 #include <numeric>
 #include <ranges>
 
 #include "netcdf/file/text.h"
 #include "netcdf_library/classic_format.h"
+#include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {
 namespace {
-
-// The NetCDF library is not thread-safe, even for different files. It also silences HDF5's error
-// output only in the thread that initializes it.
-std::unique_lock<std::recursive_mutex> lock_library() {
-  static std::recursive_mutex mutex;
-  std::unique_lock lock(mutex);
-  [[maybe_unused]] thread_local const herr_t status = H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  return lock;
-}
 
 // The value of unwritten elements. Byte types have none: their whole range is data.
 std::optional<double> get_default_fill_value(nc_type type) {
@@ -56,7 +46,7 @@ double get_first_or(const std::vector<double>& values, double default_value) {
 }
 
 std::string read_text_attribute(int file_id, int variable_id, const char* name) {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   nc_type type = NC_NAT;
   size_t length = 0;
   nc_inq_att(file_id, variable_id, name, &type, &length);
@@ -104,7 +94,7 @@ std::vector<VariablePath> list_variables(int file_id) {
 }  // namespace
 
 Variable::Variable(int file_id, int variable_id) : file_id_(file_id), variable_id_(variable_id) {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   char name[NC_MAX_NAME + 1] = {};
   int rank = 0;
   nc_inq_var(file_id, variable_id, name, &type_, &rank, nullptr, nullptr);
@@ -130,7 +120,7 @@ bool Variable::has_dimension(const Dimension& dimension) const {
 bool Variable::is_single_precision() const { return type_ == NC_FLOAT; }
 
 int Variable::get_attribute_type(const char* name) const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   nc_type type = NC_NAT;
   nc_inq_atttype(file_id_, variable_id_, name, &type);
   return type;
@@ -147,7 +137,7 @@ std::string Variable::get_normalized_attribute(const char* name) const {
 }
 
 std::string Variable::get_global_attribute(const char* name) const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   for (int group_id = file_id_;;) {
     std::string text = read_text_attribute(group_id, NC_GLOBAL, name);
     if (!text.empty() || nc_inq_grp_parent(group_id, &group_id) != NC_NOERR) return text;
@@ -155,7 +145,7 @@ std::string Variable::get_global_attribute(const char* name) const {
 }
 
 std::vector<double> Variable::get_numeric_attribute(const char* name) const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   size_t length = 0;
   nc_inq_attlen(file_id_, variable_id_, name, &length);
   std::vector<double> values(length);
@@ -176,7 +166,7 @@ std::vector<double> Variable::get_stored_values(const char* attribute_name) cons
 }
 
 std::optional<Variable> Variable::find_related_variable(const std::string& name) const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   int group_id = file_id_;
   if (name.find('/') != std::string::npos) {  // CF 1.9 section 2.7.
     size_t length = 0;
@@ -273,7 +263,7 @@ double Variable::get_packing_error() const {
 }
 
 std::vector<double> Variable::list_converted_fill_values() const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   const std::vector<double> fill_values = get_numeric_attribute("_FillValue");
   size_t size_bytes = 0;
   nc_inq_type(file_id_, type_, nullptr, &size_bytes);
@@ -351,7 +341,7 @@ Result<std::vector<double>> Variable::read_values(std::span<const size_t> start,
   RETURN_IF_ERROR(check_read_size(count));
   RETURN_IF_ERROR(check_attribute_types());
   std::vector<double> values(count_values(count));
-  auto lock = lock_library();
+  auto lock = lock_netcdf_library();
   const int status =
       nc_get_vara_double(file_id_, variable_id_, start.data(), count.data(), values.data());
   lock.unlock();
@@ -388,7 +378,7 @@ Result<void> check_read_size(std::span<const size_t> shape, double max_value_cou
 }
 
 Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path) {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   // The canonical path of an existing file cannot be mistaken for a URL, which nc_open would fetch.
   std::error_code error;
   const std::filesystem::path local_path = std::filesystem::canonical(path, error);
@@ -417,12 +407,12 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
 }
 
 Dataset::~Dataset() {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   nc_close(file_id_);
 }
 
 Result<Variable> Dataset::get_variable(const std::string& name) const {
-  const auto lock = lock_library();
+  const auto lock = lock_netcdf_library();
   const std::string path = name.substr(name.starts_with('/') ? 1 : 0);
   std::vector<std::string> paths;
   std::vector<Variable> matches;

@@ -157,6 +157,8 @@ std::string serialize_canonical_problem(const pb::Problem& problem) {
   canonical.clear_scheme_options();  // `scheme` holds their effect.
   if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
   canonical.mutable_model()->clear_bundle();
+  if (problem.model().has_command())
+    canonical.mutable_model()->mutable_command()->clear_progress_timeout_s();
   if (problem.model().has_bundle() && !problem.model().bundle().is_attached())
     canonical.mutable_model()->mutable_bundle()->set_digest(problem.model().bundle().digest());
   auto& inputs = *canonical.mutable_model()->mutable_inputs();
