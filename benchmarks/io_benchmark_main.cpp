@@ -122,7 +122,7 @@ class TaskBench : TestStore {
   WorkerPool pool_{loop_.get_executor(), *store, {command_}};
   TaskRunner runner_{
       loop_.get_executor(),
-      file_thread_.loop.get_executor(),
+      {file_thread_.loop.get_executor()},
       *store,
       pool_,
       /*cost_scale=*/1,

@@ -169,6 +169,9 @@ paths:
         "200":
           description: The bytes, verified against the digest.
           content: { application/octet-stream: {} }
+        "206":
+          description: The bytes of the one range in the request's `Range` header.
+          content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: uploadBlob
@@ -177,6 +180,13 @@ paths:
       description: >
         Requires Content-Length. The node keeps the blob for 10 minutes; send the job that refers to
         it to the same node.
+      parameters:
+        - name: offset_bytes
+          in: query
+          description: >
+            Resumes an interrupted upload: the body is the rest of the blob from this offset, which
+            is at most `received_size_bytes`. A larger one gives 409.
+          schema: { type: integer, minimum: 0, maximum: 17179869184, default: 0 }
       requestBody:
         required: true
         content: { application/octet-stream: {} }
@@ -191,6 +201,25 @@ paths:
                 properties:
                   sha256: { $ref: "#/components/schemas/Sha256" }
                   size_bytes: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/blobs/{sha256}/upload:
+    parameters:
+      - $ref: "#/components/parameters/Sha256"
+    get:
+      operationId: getUploadStatus
+      x-access: analyst
+      summary: Where an interrupted upload to this node can resume.
+      description: A node keeps the leading bytes of a blob above 32 MiB for 2 minutes, or until it restarts.
+      responses:
+        "200":
+          description: The offset, which is 0 if there is nothing to resume.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [received_size_bytes]
+                properties:
+                  received_size_bytes: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/blobs/renew:
     post:
@@ -316,6 +345,9 @@ paths:
       responses:
         "200":
           description: The bytes, verified against the digest.
+          content: { application/octet-stream: {} }
+        "206":
+          description: The bytes of the one range in the request's `Range` header.
           content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Error" }
   /v1/data-sets/{data_set}/content:
@@ -730,6 +762,9 @@ paths:
         "200":
           description: The bytes, verified against the digest.
           content: { application/octet-stream: {} }
+        "206":
+          description: The bytes of the one range in the request's `Range` header.
+          content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Error" }
   /v1/identity:
     get:
@@ -1080,6 +1115,7 @@ components:
           minimum: 1
           description: Only every Nth end state and the last stay; see docs/jobs.md.
         create_timeout_s: { type: number, minimum: 0, maximum: 2592000, default: 600 }
+        memory_gib: { type: number, minimum: 0, maximum: 1048576, description: The model's own memory in one solve. }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
           type: object

@@ -51,6 +51,7 @@ open ones.
 | [removal-fence](removal-fence.md) | When may a node leave, and what orders the changes of its mode? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
+| [large-states](large-states.md) | How do states of gigabytes move and compute in bounded memory? |
 | [manifest](manifest.md) | How are trees of files, and data larger than a blob, named and stored? |
 | [workers](workers.md) | How do models run in child processes? |
 | [cost-model](cost-model.md) | How are finish times predicted from measured costs? |

@@ -27,7 +27,9 @@ def check_problem(details: Mapping[str, Any], submitted_sha256: str | None) -> N
 class CertificateChecker:
     """Checks a run's certificates in order, from slice 0 on."""
 
-    def __init__(self, details: Mapping[str, Any], download_blob: Callable[[str], bytes]) -> None:
+    def __init__(
+        self, details: Mapping[str, Any], download_blob: Callable[[str], memoryview]
+    ) -> None:
         self.checked_count = 0
         self._download_blob = download_blob
         self._details = details

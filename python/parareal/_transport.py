@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, nullcontext, suppress
+from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -25,6 +26,9 @@ _RETRY_PAUSE_S = 0.5
 _PENDING_BLOB_DESCRIPTION = "is being fetched or recomputed"
 _OVERSIZED_BLOB_DESCRIPTION = "exceeds the free disk space of this node"
 _RECOMPUTATION_TIMEOUT_S = 86_400.0
+_DOWNLOAD_CHUNK_SIZE_BYTES = 1 << 20
+# A node reads and verifies a whole blob before it answers.
+_MIN_VERIFICATION_BYTES_PER_S = 25e6
 
 _Value = TypeVar("_Value")
 
@@ -34,6 +38,48 @@ class _NodeError(Exception):
 
 
 _RETRYABLE_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError, _NodeError)
+
+
+class _Download:
+    """The leading bytes of a blob, to which any node can add."""
+
+    def __init__(self) -> None:
+        self.content = bytearray()
+        self.received_size_bytes = 0
+        self.max_received_size_bytes = 0
+        self._digest = hashlib.sha256()
+
+    def read_response(self, response: http.client.HTTPResponse) -> None:
+        if response.status == HTTPStatus.OK:
+            self._restart()
+            if response.length is None:  # A proxy may omit Content-Length.
+                self.content = bytearray(response.read())
+                self._digest.update(self.content)
+                return
+            self.content = bytearray(response.length)
+        view = memoryview(self.content)
+        while self.received_size_bytes < len(view):
+            chunk = view[self.received_size_bytes :][:_DOWNLOAD_CHUNK_SIZE_BYTES]
+            size_bytes = response.readinto(chunk)
+            if size_bytes == 0:
+                raise _NodeError(
+                    f"the response ended after {self.received_size_bytes} of {len(view)} bytes"
+                )
+            self._digest.update(chunk[:size_bytes])
+            self.received_size_bytes += size_bytes
+            self.max_received_size_bytes = max(
+                self.max_received_size_bytes, self.received_size_bytes
+            )
+
+    def check_digest(self, sha256: str) -> None:
+        if self._digest.hexdigest() != sha256:
+            self._restart()
+            raise _NodeError(f"the downloaded bytes do not have sha256={sha256}")
+
+    def _restart(self) -> None:
+        self.content = bytearray()
+        self.received_size_bytes = 0
+        self._digest = hashlib.sha256()
 
 
 class Transport:
@@ -56,17 +102,29 @@ class Transport:
         return self._retry_on_nodes(attempt, ())
 
     def download_blob(
-        self, target: str, sha256: str, holder_urls: Sequence[str], holder_names: Sequence[str] = ()
-    ) -> bytes:
-        """Asks `holder_urls` first, and `holder_names` if a node has no space for the blob."""
+        self,
+        target: str,
+        sha256: str,
+        holder_urls: Sequence[str],
+        holder_names: Sequence[str] = (),
+        expected_size_bytes: int = 0,
+    ) -> memoryview:
+        """Asks `holder_urls` first, and `holder_names` if a node has no space for the blob.
 
-        def download_from(url: str) -> bytes:
-            content = self._send_request(url, "GET", target, None, _RESPONSE_TIMEOUT_S)
-            if hashlib.sha256(content).hexdigest() != sha256:
-                raise _NodeError(f"the downloaded bytes do not have sha256={sha256}")
-            return content
+        An interrupted download resumes on the next node.
+        """
+        download = _Download()
+        timeout_s = _RESPONSE_TIMEOUT_S + expected_size_bytes / _MIN_VERIFICATION_BYTES_PER_S
 
-        def download_with_fallback(url: str) -> bytes:
+        def download_from(url: str) -> memoryview:
+            offset_bytes = download.received_size_bytes
+            headers = {"Range": f"bytes={offset_bytes}-"} if offset_bytes > 0 else {}
+            with self._open_response(url, "GET", target, None, timeout_s, headers) as response:
+                download.read_response(response)
+            download.check_digest(sha256)
+            return memoryview(download.content).toreadonly()
+
+        def download_with_fallback(url: str) -> memoryview:
             try:
                 return download_from(url)
             except _NodeError as error:
@@ -82,7 +140,15 @@ class Transport:
                             raise
                 raise
 
-        return self._retry_on_nodes(download_with_fallback, holder_urls)
+        # A long download may meet several outages. The retry timeout starts again after progress.
+        while True:
+            earlier_size_bytes = download.max_received_size_bytes
+            try:
+                return self._retry_on_nodes(download_with_fallback, holder_urls)
+            except ClusterUnavailableError:
+                progress_bytes = download.max_received_size_bytes - earlier_size_bytes
+                if progress_bytes < _DOWNLOAD_CHUNK_SIZE_BYTES:
+                    raise
 
     def _list_fallback_nodes(self, url: str, holder_names: Sequence[str]) -> list[tuple[str, bool]]:
         """Returns (api_url, is_holder) of the other live nodes: holders, then by free space."""
@@ -126,21 +192,40 @@ class Transport:
     def _send_request(
         self, url: str, method: str, target: str, body: bytes | None, timeout_s: float
     ) -> bytes:
+        with self._open_response(url, method, target, body, timeout_s, {}) as response:
+            return response.read()
+
+    @contextmanager
+    def _open_response(
+        self,
+        url: str,
+        method: str,
+        target: str,
+        body: bytes | None,
+        timeout_s: float,
+        extra_headers: dict[str, str],
+    ) -> Iterator[http.client.HTTPResponse]:
+        """Yields a successful response, whose body has not been read."""
         with closing(self._create_connection(url)) as connection:
             connection.connect()
-            connection.sock.settimeout(timeout_s)
-            headers = {"Authorization": f"Bearer {self._config.token}"}
+            request_socket = connection.sock
+            request_socket.settimeout(timeout_s)
+            headers = {"Authorization": f"Bearer {self._config.token}"} | extra_headers
             if self._config.cluster_id:
                 headers["Parareal-Cluster-Id"] = self._config.cluster_id
             if body is not None:
                 headers["Content-Type"] = "application/json"
             connection.request(method, target, body, headers)
-            # Only a submission has a timeout that is too long for a paused node.
-            with self._probe_node(url, connection.sock) if method == "POST" else nullcontext():
+            # Only a submission and a large blob have timeouts that are too long for a paused node.
+            is_slow = method == "POST" or (
+                "/blobs/" in target and timeout_s > _RESPONSE_TIMEOUT_S + 1
+            )
+            with self._probe_node(url, request_socket) if is_slow else nullcontext():
                 response = connection.getresponse()
+                if response.status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+                    yield response
+                    return
             content = response.read()
-        if response.status == 200:
-            return content
         try:
             message = json.loads(content)["error"]["message"]
         except (ValueError, LookupError, TypeError) as error:

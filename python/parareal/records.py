@@ -160,6 +160,8 @@ class AcceptedSlice:
     holder_urls: tuple[str, ...]
     released: bool = False
     """Whether the job's keep_every_slices had released the end state when the slice was listed."""
+    size_bytes: int = 0
+    """Of the end state."""
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -170,6 +172,7 @@ class AcceptedSlice:
             holders=tuple(document["holders"]),
             holder_urls=tuple(document["holder_urls"]),
             released=document.get("released", False),
+            size_bytes=document.get("size_bytes", 0),
         )
 
 

@@ -32,6 +32,7 @@ _FINAL_LOG_POLL_S = 1.0
 _PREFETCH_COUNT = 4
 # A retry copies the job's inputs, and requeues its continuations.
 _RETRY_TIMEOUT_S = 280.0
+_MAX_PREFETCH_SIZE_BYTES = 512 << 20
 
 Deadline = datetime.datetime | datetime.time | datetime.timedelta | str
 Series = Literal["means", "snapshots", "states"]
@@ -96,7 +97,10 @@ class Run:
             for slices in self._iterate_batches(first_slice_index, timeout_s):
                 batch = [accepted for accepted in slices if self._keeps_state(accepted)]
                 downloads = (executor.submit(self.read_state, accepted) for accepted in batch)
-                pending_downloads = deque(islice(downloads, _PREFETCH_COUNT))
+                size_bytes = max([1, *(accepted.size_bytes for accepted in batch)])
+                fitting_count = _MAX_PREFETCH_SIZE_BYTES // size_bytes
+                prefetch_count = max(1, min(_PREFETCH_COUNT, fitting_count))
+                pending_downloads = deque(islice(downloads, prefetch_count))
                 for accepted in batch:
                     state = pending_downloads.popleft().result()
                     pending_downloads.extend(islice(downloads, 1))
@@ -170,8 +174,9 @@ class Run:
             f"{self._target}/blobs/{accepted_slice.sha256}",
             accepted_slice.sha256,
             accepted_slice.holder_urls,
+            expected_size_bytes=accepted_slice.size_bytes,
         )
-        return memoryview(content).cast("d", self._details["state_shape"])
+        return content.cast("d", self._details["state_shape"])
 
     def read_variables(self, accepted_slice: AcceptedSlice) -> dict[str, memoryview]:
         """As `read_state`, for a model with several variables: each by name, in its own shape."""
@@ -422,7 +427,7 @@ class Run:
             self._details["model_version"] == "command" and not self._details["state_shape"]
         )
 
-    def _download_input(self, sha256: str) -> bytes:
+    def _download_input(self, sha256: str) -> memoryview:
         holder_names = self._details.get("record_holders", ())
         target = f"{self._target}/blobs/{sha256}"
         return self._transport.download_blob(target, sha256, [], holder_names)

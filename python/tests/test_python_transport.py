@@ -77,8 +77,10 @@ def test_error_response_of_a_proxy_counts_as_unavailable(tmp_path, content):
 def test_corrupt_download_is_never_returned(tmp_path):
     content = bytes(16)
     accepted = parareal.AcceptedSlice(0, hashlib.sha256(content).hexdigest(), 0, (), ())
-    details = json.dumps({"state_shape": [2], "problem_sha256": "0" * 64}).encode()
-    with serve_responses([(200, b"x" * 16), (200, content), (200, details)]) as url:
+    details = json.dumps(
+        {"state_shape": [2], "model_version": "1", "problem_sha256": "0" * 64}
+    ).encode()
+    with serve_responses([(200, details), (200, b"x" * 16), (200, content)]) as url:
         assert make_client(tmp_path, url).get_run("a").read_state(accepted).tolist() == [0, 0]
 
 
@@ -163,7 +165,9 @@ def test_submission_waits_for_a_node_that_answers_probes(tmp_path):
 def test_state_is_read_from_an_unlisted_node_with_space(tmp_path):
     content = bytes(16)
     accepted = parareal.AcceptedSlice(0, hashlib.sha256(content).hexdigest(), 0, (), ())
-    details = json.dumps({"state_shape": [2], "problem_sha256": "0" * 64}).encode()
+    details = json.dumps(
+        {"state_shape": [2], "model_version": "1", "problem_sha256": "0" * 64}
+    ).encode()
     oversized, pending = (
         (503, json.dumps({"error": {"message": f"the blob {description}"}}).encode())
         for description in (
@@ -182,7 +186,7 @@ def test_state_is_read_from_an_unlisted_node_with_space(tmp_path):
             for url, free_bytes in ((full_url, 1), (spare_url, 16), (failing_url, 32))
         ]
         cluster = (200, json.dumps({"nodes": nodes}).encode())
-        full_responses += [oversized, cluster, oversized, cluster, (200, details)]
+        full_responses += [(200, details), oversized, cluster, oversized, cluster]
         run = make_client(tmp_path, full_url, retry_timeout_s=0).get_run("a")
         assert run.read_state(accepted).tolist() == [0, 0]
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/digest.h"
@@ -20,7 +21,8 @@ namespace parareal::api {
 template <typename Value>
 using Callback = std::function<void(Result<Value>)>;
 
-// A blob that a client is uploading. Destroying it before `commit` discards the bytes. The API has
+// A blob that a client is uploading. Destroying it before `commit` discards the bytes, except that
+// a later upload can resume those of a large blob. The API has
 // at most one call outstanding, and keeps the upload alive until that call's callback has run.
 class BlobUpload {
  public:
@@ -33,12 +35,17 @@ class BlobUpload {
   virtual void commit(Callback<void> callback) = 0;
 };
 
-// The leading bytes of a blob that has just been verified, and is therefore in the page cache.
+// The leading bytes of a blob that has just been verified.
 struct BlobContent {
   size_t size_bytes = 0;
-  // Fills its argument with the next bytes, also after the blob is removed. Returns false on error,
-  // and for the last bytes if the blob was damaged after its verification.
-  std::function<bool(std::span<std::byte>)> read_next;
+  // Fills `bytes` from `offset_bytes` on, also after the blob is removed. Returns false on error,
+  // and for bytes that were damaged after the verification. For one thread at a time.
+  std::function<bool(size_t offset_bytes, std::span<std::byte> bytes)> read_range;
+  mutable size_t next_offset_bytes = 0;
+
+  bool read_next(std::span<std::byte> bytes) const {
+    return read_range(std::exchange(next_offset_bytes, next_offset_bytes + bytes.size()), bytes);
+  }
 };
 
 // A member solves one tile of a task. A collector stands for the whole task, and has no solve slot.
@@ -94,9 +101,13 @@ class Backend {
   virtual CostSnapshot get_cost_snapshot() const = 0;
 
   // `size_bytes` is at most kMaxStreamedBlobSizeBytes. Fails with kResourceExhausted if the disk is
-  // full.
+  // full. The upload begins at `offset_bytes`, and fails with kConflict if the node has fewer
+  // bytes.
   virtual Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,
-                                                                 int64_t size_bytes) = 0;
+                                                                 int64_t size_bytes,
+                                                                 int64_t offset_bytes) = 0;
+  // The leading bytes of the blob that interrupted transfers have left.
+  virtual int64_t get_received_size_bytes(const Digest& /*digest*/) const { return 0; }
   // Reads and verifies a blob of the local store, off the event loop. If the blob is missing or
   // corrupt, calls Node::handle_blob_lost and then fails.
   virtual void read_blob(const Digest& digest, size_t maximum_size_bytes,

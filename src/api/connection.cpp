@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "api/buffer_reservation.h"
+#include "api/byte_range.h"
 #include "api/limits.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
@@ -86,6 +87,27 @@ Response refuse_unparsed_request(const boost::system::error_code& error) {
       make_error(ErrorCode::kInvalidArgument, "malformed HTTP request: {}", error.message()));
 }
 
+// Restricts a blob's response to the range in `range_header`, if that has one.
+Response select_range(Response response, std::string_view range_header) {
+  if (!response.blob) return response;
+  const size_t size_bytes = response.blob->size_bytes;
+  const std::optional<ByteRange> range = parse_byte_range(range_header, size_bytes);
+  if (!range) return response;
+  if (range->size_bytes == 0) {
+    response = make_error_response(
+        416, "invalid_argument",
+        fmt::format("the range {:.60} has none of the blob's {} bytes", range_header, size_bytes));
+    response.content_range = fmt::format("bytes */{}", size_bytes);
+    return response;
+  }
+  response.status = 206;
+  response.content_range = fmt::format("bytes {}-{}/{}", range->offset_bytes,
+                                       range->offset_bytes + range->size_bytes - 1, size_bytes);
+  response.blob->next_offset_bytes = range->offset_bytes;
+  response.blob->size_bytes = range->size_bytes;
+  return response;
+}
+
 std::string format_response_header(const Response& response, size_t body_size_bytes,
                                    bool keeps_alive) {
   http::response<http::empty_body> message;
@@ -93,6 +115,9 @@ std::string format_response_header(const Response& response, size_t body_size_by
   message.content_length(body_size_bytes);
   message.keep_alive(keeps_alive);
   message.set(http::field::content_type, response.content_type);
+  if (response.blob) message.set(http::field::accept_ranges, "bytes");
+  if (!response.content_range.empty())
+    message.set(http::field::content_range, response.content_range);
   message.set(http::field::cache_control, "no-store");
   message.set("X-Content-Type-Options", "nosniff");
   // The status page loads the icon of other nodes to find one that answers.
@@ -260,7 +285,8 @@ class Connection {
       if (!started) respond(started.error());
     };
     Result<Response> response = co_await await_callback<Response>(start);
-    co_return response ? *std::move(response) : make_error_response(response.error());
+    if (!response) co_return make_error_response(response.error());
+    co_return select_range(*std::move(response), parser.get()[http::field::range]);
   }
 
   awaitable<Response> receive_blob(const Parser& parser, const Request& request) {
@@ -272,9 +298,15 @@ class Connection {
           make_error(ErrorCode::kInvalidArgument, "a blob upload requires Content-Length"));
     }
     const uint64_t size_bytes = *parser.content_length();
-    if (size_bytes > kMaxStreamedBlobSizeBytes)
+    const nlohmann::json parameters = parse_numeric_query(request);
+    JsonReader query(parameters, "the query");
+    const uint64_t offset_bytes =
+        query.get_integer("offset_bytes", 0, kMaxStreamedBlobSizeBytes, 0);
+    if (!query.get_result()) co_return make_error_response(query.get_result().error());
+    if (size_bytes > kMaxStreamedBlobSizeBytes - offset_bytes)
       co_return refuse_body_size(kMaxStreamedBlobSizeBytes);
-    const auto upload = state_->service.backend.create_blob_upload(digest, size_bytes);
+    const auto upload =
+        state_->service.backend.create_blob_upload(digest, offset_bytes + size_bytes, offset_bytes);
     if (!upload) co_return refuse_upload(upload.error());
 
     co_await invite_body(parser);
@@ -285,7 +317,7 @@ class Connection {
       (*upload)->commit(std::move(callback));
     };
     const Result<void> committed = co_await await_callback<void>(commit);
-    co_return make_upload_response(committed, digest, size_bytes);
+    co_return make_upload_response(committed, digest, offset_bytes + size_bytes);
   }
 
   static Response make_upload_response(const Result<void>& committed, const Digest& digest,
@@ -299,6 +331,7 @@ class Connection {
   // A digest mismatch is the client's mistake. Another node may not have a fault of this one's
   // disk.
   static Response refuse_upload(Error error) {
+    if (error.code == ErrorCode::kConflict) return make_error_response(error);
     const bool is_final =
         error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kInvalidArgument;
     error.code = is_final ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable;

@@ -38,7 +38,7 @@ struct Service {
 using Endpoint = Result<void>(Service& service, const Request& request, const Responder& respond);
 
 // job_endpoints.cpp
-Endpoint submit_run, plan_jobs, renew_uploads, download_upload;
+Endpoint submit_run, plan_jobs, renew_uploads, download_upload, get_upload_status;
 // data_set_endpoints.cpp
 Endpoint list_data_sets, open_data_set, get_data_set, delete_data_set, store_data_set_blobs,
     complete_data_set, download_data_set_blob;

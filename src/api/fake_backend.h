@@ -55,7 +55,8 @@ class FakeBackend final : public Backend {
   CostSnapshot get_cost_snapshot() const override { return costs; }
 
   Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,
-                                                         int64_t /*size_bytes*/) override {
+                                                         int64_t /*size_bytes*/,
+                                                         int64_t /*offset_bytes*/) override {
     return std::unique_ptr<BlobUpload>(std::make_unique<Upload>(*this, digest));
   }
 
@@ -64,9 +65,9 @@ class FakeBackend final : public Backend {
     if (corrupt_read_count-- > 0) return callback(Error{ErrorCode::kDataLoss, "corrupt blob"});
     const auto content = std::as_bytes(std::span(blobs.at(digest)));
     callback(BlobContent{std::min(content.size(), maximum_size_bytes),
-                         [rest = content](std::span<std::byte> bytes) mutable {
-                           std::ranges::copy(rest.first(bytes.size()), bytes.begin());
-                           rest = rest.subspan(bytes.size());
+                         [content](size_t offset_bytes, std::span<std::byte> bytes) {
+                           std::ranges::copy(content.subspan(offset_bytes, bytes.size()),
+                                             bytes.begin());
                            return true;
                          }});
   }

@@ -279,6 +279,15 @@ Result<void> renew_uploads(Service& service, const Request& request, const Respo
   return {};
 }
 
+Result<void> get_upload_status(Service& service, const Request& request, const Responder& respond) {
+  JsonReader path(request.path_parameters, "the path");
+  const Digest digest = path.get_digest("sha256");
+  RETURN_IF_ERROR(path.get_result());
+  respond(make_json_response(
+      {{"received_size_bytes", service.backend.get_received_size_bytes(digest)}}));
+  return {};
+}
+
 Result<void> download_upload(Service& service, const Request& request, const Responder& respond) {
   JsonReader path(request.path_parameters, "the path");
   const Digest digest = path.get_digest("sha256");

@@ -27,6 +27,7 @@ struct Response {
   std::string_view content_type;  // Of static storage duration.
   std::string body;
   std::optional<BlobContent> blob;  // Replaces `body`.
+  std::string content_range{};
 };
 
 // Called exactly once per request.

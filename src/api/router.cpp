@@ -40,6 +40,7 @@ constexpr std::array kRoutes{
     Route{"DELETE", "/v1/tokens/:token", revoke_token, kOperator},
     Route{"PUT", "/v1/blobs/:sha256", nullptr, kAnalyst},
     Route{"GET", "/v1/blobs/:sha256", download_upload, kViewer},
+    Route{"GET", "/v1/blobs/:sha256/upload", get_upload_status, kAnalyst},
     Route{"POST", "/v1/blobs/renew", renew_uploads, kAnalyst},
     Route{"GET", "/v1/data-sets", list_data_sets, kViewer},
     Route{"POST", "/v1/data-sets", open_data_set, kAnalyst},

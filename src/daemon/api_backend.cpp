@@ -4,46 +4,54 @@
 
 #include "common/input_parts.h"
 #include "scheme/selection/model_id.h"
+#include "storage/blob_range_reader.h"
 #include "worker/description_files.h"
 
 namespace parareal {
 namespace {
 
-// Runs `operation` on the transfer thread, and then passes its result to `callback` on the event
-// loop.
+// Runs `operation`, which may read or write `size_bytes`, on another thread, and then passes its
+// result to `callback` on the event loop.
 template <typename Operation, typename Callback>
-void run_file_operation(const BackendServices& services, Operation operation, Callback callback) {
-  boost::asio::post(
-      services.transfer_loop, [&event_loop = services.event_loop, operation = std::move(operation),
-                               callback = std::move(callback)]() mutable {
-        boost::asio::post(event_loop, std::bind_front(std::move(callback), operation()));
-      });
+void run_file_operation(const BackendServices& services, int64_t size_bytes, Operation operation,
+                        Callback callback) {
+  boost::asio::post(services.file_executors.select_executor(size_bytes),
+                    [&event_loop = services.event_loop, operation = std::move(operation),
+                     callback = std::move(callback)]() mutable {
+                      boost::asio::post(event_loop,
+                                        std::bind_front(std::move(callback), operation()));
+                    });
 }
 
 class StoreUpload final : public api::BlobUpload {
  public:
-  StoreUpload(const BackendServices& services, Digest digest, int64_t size_bytes)
-      : services_(services), digest_(std::move(digest)), size_bytes_(size_bytes) {}
+  StoreUpload(const BackendServices& services, Digest digest, int64_t size_bytes,
+              int64_t offset_bytes)
+      : services_(services),
+        digest_(std::move(digest)),
+        size_bytes_(size_bytes),
+        offset_bytes_(offset_bytes) {}
 
   void append(std::span<const std::byte> bytes, api::Callback<void> callback) override {
     const auto write_bytes = [this, bytes]() -> Result<void> {
       RETURN_IF_ERROR(open_destination());
-      if (writer_) return writer_->append(bytes);
-      verifier_->append(bytes);
+      const int64_t offset_bytes = std::exchange(offset_bytes_, offset_bytes_ + std::ssize(bytes));
+      if (incoming_blob_) return incoming_blob_->write_chunk(offset_bytes, bytes);
+      if (verifier_) verifier_->append(bytes);
       return {};
     };
-    run_file_operation(services_, write_bytes, std::move(callback));
+    run_file_operation(services_, size_bytes_, write_bytes, std::move(callback));
   }
 
   void commit(api::Callback<void> callback) override {
     const auto commit_file = [this]() -> Result<BlobHandle> {
       RETURN_IF_ERROR(open_destination());
-      if (writer_) return services_.store.commit(*writer_);
-      RETURN_IF_ERROR(verifier_->finish());
+      if (incoming_blob_) return incoming_blob_->commit();
+      if (verifier_) RETURN_IF_ERROR(verifier_->finish());
       return stored_blob_;
     };
     run_file_operation(
-        services_, commit_file,
+        services_, size_bytes_, commit_file,
         [&host = services_.host, callback = std::move(callback)](const Result<BlobHandle>& blob) {
           callback(blob ? host.handle_blob_uploaded(*blob) : blob.error());
         });
@@ -52,41 +60,48 @@ class StoreUpload final : public api::BlobUpload {
  private:
   // Creating the file may block, so the constructor does not.
   Result<void> open_destination() {
-    if (writer_ || stored_blob_) return {};
-    // An intact stored blob needs no disk space, so the uploaded bytes are only verified.
-    if (BlobHandle blob = services_.store.find(digest_); blob && services_.store.verify(blob)) {
+    if (incoming_blob_ || stored_blob_) return {};
+    // An intact stored blob needs no disk space, so the bytes of a whole upload are only verified.
+    if (BlobHandle blob = services_.store.find(digest_);
+        blob && blob->size_bytes == size_bytes_ && services_.store.verify(blob)) {
       stored_blob_ = std::move(blob);
-      verifier_.emplace(BlobFile{{}, digest_, size_bytes_});
+      if (offset_bytes_ == 0) verifier_.emplace(BlobFile{{}, digest_, size_bytes_});
       return {};
     }
-    auto writer = services_.store.create_writer(digest_, size_bytes_);
-    RETURN_IF_ERROR(writer);
-    writer_ = *std::move(writer);
+    auto blob = services_.store.get_incoming_blobs().open_blob(digest_, size_bytes_);
+    RETURN_IF_ERROR(blob);
+    if (const int64_t received_size_bytes = (*blob)->get_received_size_bytes();
+        offset_bytes_ > received_size_bytes) {
+      return make_error(
+          ErrorCode::kConflict,
+          "offset_bytes={} is invalid; expected at most {}, the bytes that this node has received",
+          offset_bytes_, received_size_bytes);
+    }
+    incoming_blob_ = *std::move(blob);
     return {};
   }
 
   const BackendServices& services_;
   const Digest digest_;
   const int64_t size_bytes_;
-  std::unique_ptr<BlobWriter> writer_;
-  // Both are set instead of `writer_` if the store has the blob.
+  int64_t offset_bytes_;
+  std::shared_ptr<IncomingBlob> incoming_blob_;
+  // Set instead of `incoming_blob_` if the store has the blob.
   BlobHandle stored_blob_;
   std::optional<BlobVerifier> verifier_;
 };
 
-// Not a mapping: a read error or a truncation during the download would raise SIGBUS.
 Result<api::BlobContent> open_verified_blob(BlobStore& store, const Result<BlobHandle>& blob,
                                             size_t maximum_size_bytes) {
   RETURN_IF_ERROR(blob);
-  RETURN_IF_ERROR(store.verify(*blob));
-  const BlobFile blob_file = store.get_file(*blob);
-  auto file = open_blob_file(blob_file);
-  RETURN_IF_ERROR(file);
-  const size_t size_bytes = std::min<size_t>(blob_file.size_bytes, maximum_size_bytes);
-  const auto reader = std::make_shared<BlobReader>(blob_file, *std::move(file), size_bytes);
-  return api::BlobContent{size_bytes, [reader](std::span<std::byte> bytes) {
-                            return static_cast<bool>(reader->read_chunk(bytes));
-                          }};
+  auto opened_reader = BlobRangeReader::open(store, *blob);
+  RETURN_IF_ERROR(opened_reader);
+  return api::BlobContent{
+      std::min<size_t>((*blob)->size_bytes, maximum_size_bytes),
+      [reader = std::shared_ptr(*std::move(opened_reader))](size_t offset_bytes,
+                                                            std::span<std::byte> bytes) {
+        return static_cast<bool>(reader->read_range(static_cast<int64_t>(offset_bytes), bytes));
+      }};
 }
 
 // A client uploads no input that the store has, so a damaged one must leave the store.
@@ -105,7 +120,10 @@ void discard_damaged_inputs(const BackendServices& services, const pb::Problem& 
     }
     return error;
   };
-  run_file_operation(services, verify_inputs, callback);
+  int64_t size_bytes = 0;
+  for (const pb::ModelInput& input : problem.model().inputs())
+    size_bytes += input.blob().size_bytes();
+  run_file_operation(services, size_bytes, verify_inputs, callback);
 }
 
 void complete_and_describe_problem(const BackendServices& services, const pb::Problem& problem,
@@ -123,7 +141,7 @@ void complete_and_describe_problem(const BackendServices& services, const pb::Pr
       callback(completed);
     };
     const auto description = completed ? completed->model_description : std::nullopt;
-    run_file_operation(services,
+    run_file_operation(services, completed ? completed->problem.state_size_bytes() : 0,
                        std::bind_front(commit_description_files, std::ref(services.store),
                                        path_prefix, description.value_or(pb::ModelDescription())),
                        publish_blobs);
@@ -135,8 +153,8 @@ void complete_and_describe_problem(const BackendServices& services, const pb::Pr
 
 ApiBackend::ApiBackend(BackendServices services)
     : services_(std::move(services)),
-      task_runner_(services_.event_loop.get_executor(), services_.transfer_loop.get_executor(),
-                   services_.store, services_.worker_pool, /*cost_scale=*/0,
+      task_runner_(services_.event_loop.get_executor(), services_.file_executors, services_.store,
+                   services_.worker_pool, /*cost_scale=*/0,
                    {std::bind_front(&ApiBackend::finish_task, this),
                     [this](TaskId task_id, TaskFailure failure, const std::string& message) {
                       finish_task(task_id, Error{failure == TaskFailure::kLocal
@@ -201,16 +219,23 @@ void ApiBackend::finish_task(TaskId task_id, const Result<pb::TaskResult>& resul
 }
 
 Result<std::unique_ptr<api::BlobUpload>> ApiBackend::create_blob_upload(const Digest& digest,
-                                                                        int64_t size_bytes) {
-  if (!services_.store.find(digest)) RETURN_IF_ERROR(services_.store.check_free_space(size_bytes));
-  return {std::make_unique<StoreUpload>(services_, digest, size_bytes)};
+                                                                        int64_t size_bytes,
+                                                                        int64_t offset_bytes) {
+  if (!services_.store.has_file(digest))
+    RETURN_IF_ERROR(services_.store.check_free_space(size_bytes));
+  return {std::make_unique<StoreUpload>(services_, digest, size_bytes, offset_bytes)};
+}
+
+int64_t ApiBackend::get_received_size_bytes(const Digest& digest) const {
+  return services_.store.get_incoming_blobs().get_received_size_bytes(digest);
 }
 
 void ApiBackend::read_blob(const Digest& digest, size_t maximum_size_bytes,
                            api::Callback<api::BlobContent> callback) {
+  const Result<BlobHandle> blob = services_.store.find_expected(digest);
   run_file_operation(
-      services_,
-      [&store = services_.store, blob = services_.store.find_expected(digest), maximum_size_bytes] {
+      services_, blob ? (*blob)->size_bytes : 0,
+      [&store = services_.store, blob, maximum_size_bytes] {
         return open_verified_blob(store, blob, maximum_size_bytes);
       },
       std::move(callback));

@@ -8,13 +8,14 @@
 #include "api/backend.h"
 #include "daemon/bundle_resolver.h"
 #include "daemon/node_host.h"
+#include "worker/file_executors.h"
 #include "worker/model_queries.h"
 
 namespace parareal {
 
 struct BackendServices {
   boost::asio::io_context& event_loop;
-  boost::asio::io_context& transfer_loop;
+  FileExecutors file_executors;
   BlobStore& store;
   NodeHost& host;
   ProblemCompleter& problem_completer;
@@ -42,7 +43,9 @@ class ApiBackend final : public api::Backend {
   void solve_task(const pb::Job& job, const pb::Task& task,
                   api::Callback<pb::TaskResult> callback) override;
   Result<std::unique_ptr<api::BlobUpload>> create_blob_upload(const Digest& digest,
-                                                              int64_t size_bytes) override;
+                                                              int64_t size_bytes,
+                                                              int64_t offset_bytes) override;
+  int64_t get_received_size_bytes(const Digest& digest) const override;
   void read_blob(const Digest& digest, size_t maximum_size_bytes,
                  api::Callback<api::BlobContent> callback) override;
   void sample_solvers(const pb::Job& job, api::Callback<SolverSample> callback) override;

@@ -6,6 +6,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <cstdlib>
 #include <random>
 #include <thread>
@@ -40,6 +41,7 @@
 namespace parareal {
 namespace {
 
+constexpr size_t kLargeBlobThreadCount = 2;
 namespace asio = boost::asio;
 
 constexpr std::chrono::seconds kLockTimeout{3};
@@ -72,8 +74,8 @@ struct ExitStatus {
 };
 
 // Has four main threads: the event loop (Node, messages, API, workers' channels), the transfer loop
-// (blob transfers and file operations), the blob maintainer and the metadata committer. Others pack
-// and unpack bundles, and store the runs' logs.
+// (blob transfers and file operations), the blob maintainer and the metadata committer. Others read
+// large blobs, pack and unpack bundles, and store the runs' logs.
 class Daemon {
  public:
   Daemon(DaemonConfig config, Logger& logger) : config_(std::move(config)), logger_(logger) {}
@@ -103,7 +105,8 @@ class Daemon {
       return {};
     }
     NodeConfig node_config = config_.node;
-    node_config.memory_bytes = get_memory_limit_bytes();
+    if (node_config.memory_bytes == 0 || node_config.memory_bytes > get_memory_limit_bytes())
+      node_config.memory_bytes = get_memory_limit_bytes();
     start_workers();
     start_bundle_services();
     node_config.models = list_models();
@@ -128,6 +131,7 @@ class Daemon {
     });
     event_loop_.run();
     // File operations that are already queued still run.
+    large_blob_pool_.join();
     asio::post(transfer_loop_, [this] { transfer_loop_.stop(); });
     return exit_status_;
   }
@@ -192,6 +196,10 @@ class Daemon {
     return {};
   }
 
+  FileExecutors get_file_executors() {
+    return {transfer_loop_.get_executor(), large_blob_pool_.get_executor()};
+  }
+
   void start_workers() {
     worker_directories_.emplace(get_temporary_root(),
                                 get_node_key(config_.node.name, config_.data_directory),
@@ -207,7 +215,7 @@ class Daemon {
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);
     problem_completer_.emplace(event_loop_.get_executor(), *store_, options.command);
     task_runner_.emplace(
-        event_loop_.get_executor(), transfer_loop_.get_executor(), *store_, *worker_pool_,
+        event_loop_.get_executor(), get_file_executors(), *store_, *worker_pool_,
         config_.cost_scale,
         TaskRunner::Handlers{
             [this](const auto&... arguments) { host_->handle_task_finished(arguments...); },
@@ -319,7 +327,7 @@ class Daemon {
     host_.emplace(services, node_config, stored_state);
     bundle_resolver_.emplace(*bundle_policy_, *model_registry_, *bundle_unpacker_, *store_, *host_);
     backend_.emplace(BackendServices{
-        event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, *bundle_resolver_,
+        event_loop_, get_file_executors(), *store_, *host_, *problem_completer_, *bundle_resolver_,
         *worker_pool_,
         [this, services] {
           auto metrics = collect_metrics(config_.node, services, link_context_->statistics, *host_);
@@ -423,6 +431,7 @@ class Daemon {
   std::optional<LinkContext> link_context_;
   asio::io_context event_loop_{1};
   asio::io_context transfer_loop_{1};
+  asio::thread_pool large_blob_pool_{kLargeBlobThreadCount};
 
   asio::signal_set signals_{event_loop_, SIGTERM, SIGINT};
   asio::steady_timer retirement_timer_{event_loop_};

@@ -156,6 +156,8 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);
   config.disk_share = reader.get_number("disk_share", 1e-6, 1, 1);
+  config.node.memory_bytes =
+      static_cast<int64_t>(std::ldexp(reader.get_number("memory_gib", 0x1p-10, 0x1p20, 0), 30));
   config.node.cpu_class = reader.get_text("cpu_class", kMaxCpuClassSizeBytes, detect_cpu_class());
   if (config.node.cpu_class.empty()) reader.refuse_value("cpu_class", "a non-empty string");
   config.allows_job_code = reader.get_boolean("allow_job_code", false);

@@ -66,6 +66,8 @@ void add_key_options(CLI::App& app, nlohmann::json& keys) {
   options.add_key<int>("heartbeat_interval_ms", "Default: that of the member");
   options.add_key<int>("input_cache_mib", "Disk space for the parts of long inputs");
   options.add_key<double>("disk_share", "Use 1/N for N nodes on one disk");
+  options.add_key<double>("memory_gib",
+                          "Memory for solves; default: all that this process may use");
   options.add_key<double>("cost_scale", "Multiplies the jobs' artificial cost");
   options.add_key("log_level", "debug, info (default), warning or error");
 }

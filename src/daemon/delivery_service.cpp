@@ -5,7 +5,9 @@
 #include <ranges>
 #include <thread>
 
+#include "common/large_blob.h"
 #include "delivery/run_delivery.h"
+#include "protocol/client/pending_blob.h"
 #include "protocol/placement/delivering_node.h"
 #include "worker/process/nice_values.h"
 
@@ -172,19 +174,41 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
       RETURN_IF_ERROR(record_activity());
       return backend->read_array(run.run_id(), blob);
     };
+    // The transfer of a large blob to this node may outlast a request.
+    const auto open_content = [&](const pb::Blob& blob) -> Result<api::BlobContent> {
+      while (true) {
+        RETURN_IF_ERROR(record_activity());
+        Result<api::BlobContent> content = backend->open_blob(run.run_id(), blob);
+        if (content || !is_large_blob(blob.size_bytes()) ||
+            !content.error().message.ends_with(kPendingBlobDescription))
+          return content;
+      }
+    };
+    const auto check_read = [&](bool is_read, const Digest& digest) -> Result<void> {
+      if (is_read) return record_activity();
+      return make_error(ErrorCode::kDataLoss, "cannot read the blob sha256={}", format_hex(digest));
+    };
     const auto open_blob = [&](const pb::Blob& blob) -> Result<StreamReader> {
-      const Result<api::BlobContent> content = backend->open_blob(run.run_id(), blob);
+      const Result<api::BlobContent> content = open_content(blob);
       RETURN_IF_ERROR(content);
-      return StreamReader(
-          [&, content, digest = blob.digest()](std::span<std::byte> bytes) -> Result<void> {
-            RETURN_IF_ERROR(record_activity());
-            if (content->read_next(bytes)) return {};
-            return make_error(ErrorCode::kDataLoss, "cannot read the blob sha256={}",
-                              format_hex(digest));
+      return StreamReader([&, content, digest = blob.digest()](std::span<std::byte> bytes) {
+        return check_read(content->read_next(bytes), digest);
+      });
+    };
+    const auto open_array = [&](const pb::Blob& blob) -> Result<ValueReader> {
+      const Result<api::BlobContent> content = open_content(blob);
+      RETURN_IF_ERROR(content);
+      return ValueReader(
+          [&, content, digest = blob.digest()](int64_t first_index, std::span<double> values) {
+            const size_t offset_bytes = first_index * sizeof(double);
+            return check_read(offset_bytes + values.size_bytes() <= content->size_bytes &&
+                                  content->read_range(offset_bytes, std::as_writable_bytes(values)),
+                              digest);
           });
     };
-    backend->post_handler(std::bind_front(&DeliveryService::finish_attempt, this, run,
-                                          delivery->publish_slices(run, read_array, open_blob)));
+    backend->post_handler(
+        std::bind_front(&DeliveryService::finish_attempt, this, run,
+                        delivery->publish_slices(run, read_array, open_blob, open_array)));
   }).detach();
 }
 

@@ -66,6 +66,8 @@ std::vector<api::Metric> collect_metrics(const NodeConfig& config, const NodeSer
   add_metric("sent_blob_bytes_total", transport.sent.bytes_total, "Size of the blobs sent.");
   add_metric("sent_blob_encoded_bytes_total", transport.sent_blob_encoded_bytes_total,
              "Size of the blobs sent, after compression.");
+  add_metric("resumed_blob_bytes_total", transport.resumed_bytes_total,
+             "Bytes of interrupted transfers that peers did not have to send again.");
   add_metric("sent_blob_seconds_total", transport.sent.seconds_total,
              "Sum of the durations of outgoing transfers.");
   add_metric("received_blobs_total", transport.received.blob_total, "Blobs received from peers.");

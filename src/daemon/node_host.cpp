@@ -45,6 +45,7 @@ void NodeHost::schedule_tick(Duration delay) {
 
 void NodeHost::add_disk_probes() {
   watchdog_.add_probe([this] { return services_.blob_maintainer.get_step_count(); });
+  watchdog_.add_probe([this] { return services_.blob_maintainer.get_large_blob_step_count(); });
   watchdog_.add_probe([this, idle_tick_count = int64_t{0}]() mutable {
     idle_tick_count += pending_batch_count_ == 0;
     return idle_tick_count + services_.metadata_committer.get_statistics().batch_total;
@@ -55,7 +56,8 @@ void NodeHost::add_disk_probes() {
       ++posted_count;
       boost::asio::post(services_.transfer_loop, [executed_count] { ++*executed_count; });
     }
-    return posted_count;
+    // Verifying a large blob may occupy the thread for longer than the timeout.
+    return posted_count + services_.store.get_verified_chunk_count();
   });
 }
 
@@ -154,6 +156,10 @@ int64_t NodeHost::get_free_disk_bytes() const {
 
 bool NodeHost::has_blob_file(const Digest& digest) const {
   return services_.store.has_file(digest);
+}
+
+bool NodeHost::is_receiving_blob(const Digest& digest) const {
+  return services_.store.get_incoming_blobs().is_progressing(digest);
 }
 
 void NodeHost::write_log(LogLevel level, std::string_view message) {

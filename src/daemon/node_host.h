@@ -76,6 +76,7 @@ class NodeHost final : private Environment {
   int64_t get_wall_time_ms() const override;
   int64_t get_free_disk_bytes() const override;
   bool has_blob_file(const Digest& digest) const override;
+  bool is_receiving_blob(const Digest& digest) const override;
   void write_log(LogLevel level, std::string_view message) override;
   void send_message(const std::string& address, std::string message) override;
   void send_bulk_probe(const std::string& address, std::string message) override;

@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "common/large_blob.h"
 #include "job/delivery_target.h"
 #include "result/command_result.h"
 #include "result/job_result.h"
+#include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -36,11 +38,12 @@ bool RunDelivery::has_definition(const pb::RunStatus& run) const {
 }
 
 Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
-                                         const BlobOpener& open_blob) {
+                                         const BlobOpener& open_blob,
+                                         const ArrayOpener& open_array) {
   if (run.slices().empty()) return {};
   const Result<int64_t> size_bytes = has_command_model(job_.problem())
                                          ? publish_files(run, open_blob)
-                                         : publish_data_sets(run, read_array);
+                                         : publish_data_sets(run, read_array, open_array);
   RETURN_IF_ERROR(size_bytes);
   progress_.set_url(store_->get_url(key_));
   progress_.set_slice_count(run.slices_size());
@@ -55,7 +58,8 @@ Result<int64_t> RunDelivery::publish_files(const pb::RunStatus& run, const BlobO
 }
 
 Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run,
-                                               const ArrayReader& read_array) {
+                                               const ArrayReader& read_array,
+                                               const ArrayOpener& open_array) {
   RETURN_IF_ERROR(claim_data_sets());
   std::vector<pb::Certificate> certificates(run.slices_size());
   std::ranges::transform(run.slices(), certificates.begin(), &pb::SavedSlice::certificate);
@@ -63,8 +67,8 @@ Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run,
   // The first data set is labelled complete only after the second.
   for (SeriesDelivery& delivery : std::views::reverse(series_)) {
     if (run.state() != pb::RUN_STATE_RUNNING) delivery.data_set->require_confirmation();
-    const Result<void> outcome =
-        publish_series(delivery, certificates, run.state() != pb::RUN_STATE_COMPLETE, read_array);
+    const Result<void> outcome = publish_series(
+        delivery, certificates, run.state() != pb::RUN_STATE_COMPLETE, read_array, open_array);
     if (!outcome && outcome.error().code == ErrorCode::kNotFound) series_.clear();
     RETURN_IF_ERROR(outcome);
     size_bytes += delivery.data_set->get_size_bytes();
@@ -128,14 +132,19 @@ Result<void> RunDelivery::check_conditional_writes(const std::string& claim_key)
   return {};
 }
 
-// The writer holds the model's fields, each as large as a state, so it lasts for one call only.
+// The writer holds the model's fields, each up to 32 MiB or a region, so it lasts for one call
+// only.
 Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
                                          std::span<const pb::Certificate> certificates,
-                                         bool is_partial, const ArrayReader& read_array) const {
+                                         bool is_partial, const ArrayReader& read_array,
+                                         const ArrayOpener& open_array) const {
   if (!job_.has_model_description())
     return make_error(ErrorCode::kDataLoss, "run_id={} has no description of its model", run_id_);
-  Result<ModelDescription> model = decode_model_description(job_.model_description(), read_array,
-                                                            /*includes_initial_state=*/false);
+  const bool is_large = is_large_blob(job_.problem().state_size_bytes());
+  Result<ModelDescription> model =
+      is_large ? open_model_description(job_.model_description(), open_array)
+               : decode_model_description(job_.model_description(), read_array,
+                                          /*includes_initial_state=*/false);
   RETURN_IF_ERROR(model);
   Result<ResultDescription> description = describe_result(
       job_, run_id_, delivery.series, std::move(model->fields), model->step_duration_s);
@@ -154,14 +163,32 @@ Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
     records.push_back({record.summary, {}, record.integrals});
     return writer.append_record(record);
   };
-  Result<void> outcome = delivery.reader.read_records(
-      certificates, records.empty() ? -1 : records.back().summary.period.end_step_index, read_array,
-      append_record);
+  Result<void> outcome =
+      is_large && delivery.series == ResultSeries::kStates
+          ? stream_states(certificates, open_array, writer, records)
+          : delivery.reader.read_records(
+                certificates, records.empty() ? -1 : records.back().summary.period.end_step_index,
+                read_array, append_record);
   if (outcome) outcome = writer.finish(certify_slices(job_, certificates, job_.problem()));
   // The chunks of the later records may not have been written.
   if (!outcome)
     records.resize(std::max(stored_count, delivery.data_set->get_stored_record_count()));
   return outcome;
+}
+
+Result<void> RunDelivery::stream_states(std::span<const pb::Certificate> certificates,
+                                        const ArrayOpener& open_array, ResultWriter& writer,
+                                        std::vector<PreparedRecord>& records) const {
+  while (records.size() < certificates.size()) {
+    const pb::Certificate& certificate = certificates[records.size()];
+    const Result<ValueReader> read_values = open_array(certificate.output());
+    RETURN_IF_ERROR(read_values);
+    Result<PreparedRecord> record = writer.append_streamed_state(
+        get_end_step_index(job_.problem(), certificate.slice_index()), *read_values);
+    RETURN_IF_ERROR(record);
+    records.push_back(*std::move(record));
+  }
+  return {};
 }
 
 }  // namespace parareal

@@ -23,9 +23,10 @@ class RunDelivery {
 
   // Publishes the slices of `run`, which must have been read after the previous call. If the run
   // has ended, success means that the store has confirmed every object. A command
-  // model needs `open_blob` in place of `read_array`. Blocks.
+  // model needs `open_blob` in place of `read_array`, and a large state needs `open_array`. Blocks.
   Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
-                              const BlobOpener& open_blob = nullptr);
+                              const BlobOpener& open_blob = nullptr,
+                              const ArrayOpener& open_array = nullptr);
 
   // Of the last successful publish_slices.
   const pb::DeliveryProgress& get_progress() const { return progress_; }
@@ -46,10 +47,15 @@ class RunDelivery {
   Result<void> check_conditional_writes(const std::string& claim_key);
   // Both return the size of the result in the store.
   Result<int64_t> publish_files(const pb::RunStatus& run, const BlobOpener& open_blob);
-  Result<int64_t> publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array);
+  Result<int64_t> publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array,
+                                    const ArrayOpener& open_array);
   Result<void> publish_series(SeriesDelivery& delivery,
                               std::span<const pb::Certificate> certificates, bool is_partial,
-                              const ArrayReader& read_array) const;
+                              const ArrayReader& read_array, const ArrayOpener& open_array) const;
+  // Appends the states after those in `records` without holding one in memory.
+  Result<void> stream_states(std::span<const pb::Certificate> certificates,
+                             const ArrayOpener& open_array, ResultWriter& writer,
+                             std::vector<PreparedRecord>& records) const;
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string run_id_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/large_blob.h"
+#include "common/resident_pages.h"
 #include "common/utf8.h"
 #include "host/input_relay.h"
 #include "host/tile_encoding.h"
@@ -68,10 +70,14 @@ int32_t HostedInstance::execute_array_call(Message call, std::span<const double>
   }
   // The output is copied too, so that a value which the model leaves unwritten does not depend on
   // earlier calls.
-  std::copy_n(input.data(), input.size(), buffer);
-  std::copy_n(output.data(), output.size(), buffer + output_offset);
+  const std::span shared_values(buffer, value_count);
+  const SharedMappingRegistration registration(std::as_bytes(shared_values));
+  copy_values(input, shared_values);
+  move_values(output, shared_values.subspan(output_offset));
   const int32_t status = execute_call(call, handle_callback);
-  if (status == 0) std::copy_n(buffer + output_offset, output.size(), output.data());
+  if (status == 0) move_values(shared_values.subspan(output_offset), output);
+  if (is_large_blob(std::ssize(std::as_bytes(shared_values))))
+    process_->get_state_buffer().release_pages();
   return status;
 }
 

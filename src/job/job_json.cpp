@@ -42,7 +42,8 @@ constexpr size_t kMaxNameSizeBytes = 200;
 constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
 constexpr size_t kMaxParameterCount = 4096;
 constexpr size_t kMaxInputCount = 32;
-constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
+constexpr double kMaxMemoryGib = 1 << 20;
+constexpr double kBytesPerGib = 1 << 30;
 constexpr int kMaxSlotCount = 1'000'000;
 constexpr double kMinVariableTolerance = 1e-30;
 constexpr double kMaxTolerance = 1e30;
@@ -65,7 +66,7 @@ void read_parameters(JsonReader& parent, const std::string& table_key, JsonReade
 }
 
 int64_t get_max_value_count(const pb::ModelInput& input) {
-  return input.is_series() ? kMaxSeriesSizeBytes / int64_t{sizeof(double)} : kMaxInputValueCount;
+  return get_max_size_bytes(input) / int64_t{sizeof(double)};
 }
 
 // Returns the number of values, or nothing if `shape` is invalid.
@@ -163,6 +164,8 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
       job.get_choice("schedule", kScheduleNames, pb::SCHEDULE_THROUGHPUT)));
   problem.set_is_splitting_disabled(!job.get_boolean("splitting", true));
   problem.set_cpu_class(job.get_text("cpu_class", kMaxCpuClassSizeBytes, ""));
+  problem.set_model_memory_bytes(
+      std::llround(kBytesPerGib * job.get_number("memory_gib", 0, kMaxMemoryGib, 0)));
   problem.set_slots_per_solve(
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
   if (const int64_t multiple = job.get_integer("step_multiple", 1, kMaxStepCount, 1); multiple > 1)
@@ -314,6 +317,9 @@ json format_job(const pb::Job& job) {
   if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;
   if (!problem.cpu_class().empty()) document["cpu_class"] = problem.cpu_class();
+  if (problem.model_memory_bytes() > 0)
+    document["memory_gib"] =
+        format_number(static_cast<double>(problem.model_memory_bytes()) / kBytesPerGib);
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.deadline_at_ms() > 0) document["deadline"] = format_deadline(job.deadline_at_ms());
   if (problem.step_multiple() > 0) document["step_multiple"] = problem.step_multiple();

@@ -3,12 +3,14 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "common/result.h"
+#include "scheme/problem/model_field.h"
 
 namespace parareal {
 
@@ -34,7 +36,7 @@ class ArrayFile {
   virtual int define_dimension(const std::string& name, size_t length) = 0;
   virtual int define_variable(const std::string& name, ValueType type,
                               const std::vector<int>& dimensions, TextAttributes attributes) = 0;
-  // Makes each record of a variable one chunk.
+  // Makes each record of a variable one chunk, or several if the format divides large ones.
   virtual void define_record_storage(int variable, std::span<const int64_t> record_shape) = 0;
   // Shuffle and deflate. Requires define_record_storage.
   virtual void enable_compression(int variable) = 0;
@@ -59,6 +61,19 @@ class ArrayFile {
   virtual void write_record(int variable, size_t record_index,
                             std::span<const int64_t> record_shape,
                             std::span<const double> values) = 0;
+
+  // As write_record, or as write_values for a variable without records. `read_values` gets
+  // consecutive ranges. The default holds all values in memory.
+  virtual Result<void> write_stream(int variable, std::optional<size_t> record_index,
+                                    std::span<const int64_t> shape,
+                                    const ValueReader& read_values) {
+    std::vector<double> values(
+        std::reduce(shape.begin(), shape.end(), int64_t{1}, std::multiplies()));
+    RETURN_IF_ERROR(read_values(0, values));
+    record_index ? write_record(variable, *record_index, shape, values)
+                 : write_values(variable, values);
+    return get_status();
+  }
 
   // Makes the content durable.
   virtual Result<void> close_file() = 0;

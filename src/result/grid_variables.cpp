@@ -39,7 +39,7 @@ int define_field(ArrayFile& file, const ModelField& field, ValueType type,
       {{"standard_name", field.standard_name}, {"long_name", long_name}, {"units", field.units}});
 }
 
-void write_grid_variables(ArrayFile& file, std::span<const ModelField> fields) {
+Result<void> write_grid_variables(ArrayFile& file, std::span<const ModelField> fields) {
   for (const ModelField& field : fields) {
     if (field.role == PARAREAL_FIELD_STATE || field.role == PARAREAL_FIELD_INTEGRAL ||
         field.role == PARAREAL_FIELD_START_TIME) {
@@ -60,8 +60,13 @@ void write_grid_variables(ArrayFile& file, std::span<const ModelField> fields) {
     file.set_text_attributes(variable, {{"axis", axis},
                                         {"positive", axis == "Z" ? direction : ""},
                                         {"bounds", find_bounds_name(fields, field.name)}});
-    file.write_values(variable, field.values);
+    if (field.read_values) {
+      RETURN_IF_ERROR(file.write_stream(variable, std::nullopt, field.shape, field.read_values));
+    } else {
+      file.write_values(variable, field.values);
+    }
   }
+  return {};
 }
 
 }  // namespace parareal

@@ -12,6 +12,6 @@ namespace parareal {
 std::vector<int> define_dimensions(ArrayFile& file, const ModelField& field);
 int define_field(ArrayFile& file, const ModelField& field, ValueType type,
                  const std::vector<int>& dimensions);
-void write_grid_variables(ArrayFile& file, std::span<const ModelField> fields);
+Result<void> write_grid_variables(ArrayFile& file, std::span<const ModelField> fields);
 
 }  // namespace parareal

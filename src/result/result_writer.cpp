@@ -55,6 +55,40 @@ double measure_float32_error(std::span<const double> values) {
   return error;
 }
 
+void apply_mask(std::span<double> values, std::span<const double> mask) {
+  std::ranges::transform(values, mask, values.begin(), [](double value, double is_defined) {
+    return is_defined != 0 ? value : kFillValue;
+  });
+}
+
+Result<void> read_field(const ModelField& field, int64_t first_index, std::span<double> values) {
+  if (field.read_values) return field.read_values(first_index, values);
+  std::copy_n(field.values.data() + first_index, values.size(), values.data());
+  return {};
+}
+
+// The sum of products in the order of libstdc++'s transform_reduce, with which earlier releases
+// computed it. Its bits do not depend on how the arrays are divided into ranges.
+class IntegralSum {
+ public:
+  void add_products(std::span<const double> values, std::span<const double> weights) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      products_[product_count_++] = values[index] * weights[index];
+      if (product_count_ < products_.size()) continue;
+      sum_ += (products_[0] + products_[1]) + (products_[2] + products_[3]);
+      product_count_ = 0;
+    }
+  }
+  double get_sum() const {
+    return std::accumulate(products_.begin(), products_.begin() + product_count_, sum_);
+  }
+
+ private:
+  double sum_ = 0;
+  std::array<double, 4> products_{};
+  size_t product_count_ = 0;
+};
+
 Result<void> check_variable_names(const ResultDescription& description) {
   std::vector<std::string> known_names;
   for (const ModelField& field : description.fields) {
@@ -96,12 +130,12 @@ struct ResultWriter::State {
     int variable;    // -1 unless it is selected.
     double scale;
     int bound_variable = -1;  // -1 unless it is selected and has_variable_bounds().
-    std::span<const double> mask{};
+    const ModelField* mask = nullptr;
   };
   struct Integral {
     int64_t offset;
     double scale;  // Of its state variable.
-    std::span<const double> weights;
+    const ModelField* weights;
     int variable;
     int bound_variable = -1;
     double weight_magnitude_sum = 0;
@@ -199,7 +233,7 @@ struct ResultWriter::State {
   }
 
   void define_integral(const ModelField& field, const StateVariable& source) {
-    integrals.push_back({source.offset, source.scale, field.values,
+    integrals.push_back({source.offset, source.scale, &field,
                          define_field(*file, field, ValueType::kFloat64, {time_dimension})});
     if (!is_output_series()) return;
     Integral& integral = integrals.back();
@@ -215,7 +249,7 @@ struct ResultWriter::State {
       for (const ModelField& field : description.fields) {
         if (find_state_field(description.fields, field) != variable.field) continue;
         if (field.role == PARAREAL_FIELD_MASK) {
-          variable.mask = field.values;
+          variable.mask = &field;
         } else if (is_selected(field)) {
           define_integral(field, variable);
         }
@@ -319,7 +353,7 @@ Result<std::unique_ptr<ResultWriter>> ResultWriter::create(std::unique_ptr<Array
   write_provenance(*state->file, state->description);
   state->define_time_axis();
   state->define_state_variables(model_names);
-  write_grid_variables(*state->file, state->description.fields);
+  RETURN_IF_ERROR(write_grid_variables(*state->file, state->description.fields));
   state->add_masks_and_integrals();
   RETURN_IF_ERROR(state->file->get_status());
   return std::unique_ptr<ResultWriter>(new ResultWriter(std::move(state)));
@@ -330,20 +364,19 @@ PreparedRecord ResultWriter::prepare_record(OutputRecord source) const {
   // append_record refuses such a state.
   if (std::ssize(record.values) != state_->value_count) return record;
   for (const State::Integral& integral : state_->integrals) {
-    const std::span values =
-        std::span(record.values).subspan(integral.offset, integral.weights.size());
-    record.integrals.push_back(
-        std::transform_reduce(values.begin(), values.end(), integral.weights.begin(), 0.0));
+    const std::span weights(integral.weights->values);
+    const std::span values = std::span(record.values).subspan(integral.offset, weights.size());
+    IntegralSum sum;
+    sum.add_products(values, weights);
+    record.integrals.push_back(sum.get_sum());
     if (!state_->is_output_series()) continue;
     record.summary.integral_rounding_bounds.push_back(
-        compute_integral_rounding_bound(values, integral.weights));
+        compute_integral_rounding_bound(values, weights));
   }
   for (const State::StateVariable& variable : state_->variables) {
     const std::span values =
         std::span(record.values).subspan(variable.offset, variable.field->count_values());
-    std::ranges::transform(
-        values, variable.mask, values.begin(),
-        [](double value, double is_defined) { return is_defined != 0 ? value : kFillValue; });
+    if (variable.mask != nullptr) apply_mask(values, variable.mask->values);
     record.summary.float32_errors.push_back(state_->is_float32() ? measure_float32_error(values)
                                                                  : 0);
   }
@@ -364,6 +397,35 @@ Result<void> ResultWriter::append_record(const PreparedRecord& record) {
         std::span(record.values).subspan(variable.offset, variable.field->count_values()));
   }
   return state_->file->get_status();
+}
+
+Result<PreparedRecord> ResultWriter::append_streamed_state(int64_t step_index,
+                                                           const ValueReader& read_values) {
+  std::vector<IntegralSum> sums(state_->integrals.size());
+  std::vector<double> field_values;
+  for (const State::StateVariable& variable : state_->variables) {
+    const auto read_masked_values = [&](int64_t first_index,
+                                        std::span<double> values) -> Result<void> {
+      RETURN_IF_ERROR(read_values(variable.offset + first_index, values));
+      field_values.resize(values.size());
+      for (size_t index = 0; index < sums.size(); ++index) {
+        if (state_->integrals[index].offset != variable.offset) continue;
+        RETURN_IF_ERROR(read_field(*state_->integrals[index].weights, first_index, field_values));
+        sums[index].add_products(values, field_values);
+      }
+      if (variable.mask == nullptr) return {};
+      RETURN_IF_ERROR(read_field(*variable.mask, first_index, field_values));
+      apply_mask(values, field_values);
+      return {};
+    };
+    RETURN_IF_ERROR(state_->file->write_stream(variable.variable, state_->summaries.size(),
+                                               variable.field->shape, read_masked_values));
+  }
+  PreparedRecord record{{make_snapshot(step_index, {}).period}, {}, {}};
+  record.summary.float32_errors.resize(state_->variables.size());
+  for (const IntegralSum& sum : sums) record.integrals.push_back(sum.get_sum());
+  RETURN_IF_ERROR(append_stored_record(record));
+  return record;
 }
 
 Result<void> ResultWriter::append_stored_record(const PreparedRecord& record) {

@@ -75,10 +75,13 @@ class ResultWriter {
                                                       ResultDescription description);
   ~ResultWriter();
 
-  // Thread-safe, also beside `append_record`.
+  // Thread-safe, also beside `append_record`. Requires fields without `read_values`.
   PreparedRecord prepare_record(OutputRecord source) const;
   // Any steps may be written, in ascending order.
   Result<void> append_record(const PreparedRecord& record);
+  // As prepare_record and append_record, for ResultSeries::kStates with all variables, with only a
+  // part of the state in memory. Returns the record without its values.
+  Result<PreparedRecord> append_streamed_state(int64_t step_index, const ValueReader& read_values);
   // As append_record, for a record whose `values` the file has already.
   Result<void> append_stored_record(const PreparedRecord& record);
 

@@ -1,11 +1,13 @@
 #include "result/zarr_file.h"
 
+#include <fmt/ranges.h>
 #include <zlib.h>
 
 #include <algorithm>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "common/large_blob.h"
 #include "common/parallel_loop.h"
 
 namespace parareal {
@@ -19,6 +21,8 @@ constexpr size_t kChunkRecordCount = 1024;
 constexpr size_t kMaxBatchSizeBytes = size_t{48} << 20;
 constexpr size_t kMaxBatchChunkCount = 256;
 constexpr int kWriterThreadCount = 8;
+// Of the chunks into which a large record is divided.
+constexpr size_t kMaxDividedChunkValueCount = size_t{1} << 20;
 
 template <typename Value>
 std::string encode_values(std::span<const double> values) {
@@ -64,6 +68,25 @@ std::string format_metadata(const json& document) {
   return document.dump(-1, ' ', /*ensure_ascii=*/true, json::error_handler_t::replace);
 }
 
+size_t multiply_extents(std::span<const size_t> shape) {
+  return std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies());
+}
+
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+// Divides a large array along its leading axes, so that each chunk is one range of its values.
+std::vector<size_t> choose_chunk_shape(std::vector<size_t> shape) {
+  if (!is_large_blob(static_cast<int64_t>(multiply_extents(shape) * sizeof(double)))) return shape;
+  for (size_t axis = 0; multiply_extents(shape) > kMaxDividedChunkValueCount; ++axis) {
+    const size_t max_extent = std::max<size_t>(
+        kMaxDividedChunkValueCount / multiply_extents(std::span(shape).subspan(axis + 1)), 1);
+    shape[axis] = divide_rounding_up(shape[axis], divide_rounding_up(shape[axis], max_extent));
+  }
+  return shape;
+}
+
 struct Dimension {
   std::string name;
   size_t length;
@@ -79,11 +102,17 @@ struct Variable {
   json attributes = json::object();
   std::map<size_t, std::vector<double>> growing_chunks{};  // Those with several records.
 
-  // `chunk_index` counts along the first dimension, the only one that is divided.
+  bool is_divided = false;  // A record, or the variable if it has none, has several chunks.
+
+  // `chunk_index` counts along the first dimension.
   ZarrObject encode_chunk(size_t chunk_index, std::span<const double> values) const {
-    std::string key = fmt::format("{}/{}", name, chunk_index);
-    for (size_t axis = 1; axis < dimensions.size(); ++axis) key += ".0";
-    return {std::move(key), encoding->encode(values)};
+    std::vector<size_t> indexes(std::max<size_t>(dimensions.size(), 1));
+    indexes.front() = chunk_index;
+    return encode_chunk(indexes, values);
+  }
+  ZarrObject encode_chunk(const std::vector<size_t>& indexes,
+                          std::span<const double> values) const {
+    return {fmt::format("{}/{}", name, fmt::join(indexes, ".")), encoding->encode(values)};
   }
 };
 
@@ -110,6 +139,8 @@ class ZarrFile final : public ArrayFile {
       dimension_names.push_back(dimensions_[dimension].name);
       variable.chunk_shape.push_back(length == kUnlimitedLength ? kChunkRecordCount : length);
     }
+    if (dimensions.empty() || dimensions_[dimensions.front()].length != kUnlimitedLength)
+      divide_chunks(variable);
     variables_.push_back(std::move(variable));
     set_text_attributes(index, attributes);
     return index;
@@ -117,6 +148,7 @@ class ZarrFile final : public ArrayFile {
 
   void define_record_storage(int variable, std::span<const int64_t> /*record_shape*/) override {
     variables_[variable].chunk_shape.front() = 1;
+    divide_chunks(variables_[variable]);
   }
   void enable_compression(int variable) override { variables_[variable].is_compressed = true; }
   void set_fill_value(int variable, double value) override {
@@ -142,18 +174,28 @@ class ZarrFile final : public ArrayFile {
   }
 
   void write_values(int variable, std::span<const double> values) override {
-    add_chunk(variable, 0, values);
+    write_chunks(variable, 0, values);
   }
 
   void write_record(int variable, size_t record_index, std::span<const int64_t> /*record_shape*/,
                     std::span<const double> values) override {
     record_count_ = std::max(record_count_, record_index + 1);
     if (variables_[variable].chunk_shape.front() == 1)
-      return add_chunk(variable, record_index, values);
+      return write_chunks(variable, record_index, values);
     std::vector<double>& chunk =
         variables_[variable].growing_chunks[record_index / kChunkRecordCount];
     chunk.resize(kChunkRecordCount * values.size());
     std::ranges::copy(values, &chunk[record_index % kChunkRecordCount * values.size()]);
+  }
+
+  Result<void> write_stream(int variable, std::optional<size_t> record_index,
+                            std::span<const int64_t> shape,
+                            const ValueReader& read_values) override {
+    if (!variables_[variable].is_divided)
+      return ArrayFile::write_stream(variable, record_index, shape, read_values);
+    if (record_index) record_count_ = std::max(record_count_, *record_index + 1);
+    write_divided_chunks(variable, record_index.value_or(0), read_values);
+    return status_;
   }
 
   Result<void> close_file() override {
@@ -181,9 +223,52 @@ class ZarrFile final : public ArrayFile {
     get_attributes(variable)[name] = values.size() == 1 ? json(values.front()) : json(values);
   }
 
-  void add_chunk(int variable, size_t chunk_index, std::span<const double> values) {
+  static void divide_chunks(Variable& variable) {
+    const std::vector<size_t> shape = variable.chunk_shape;
+    variable.chunk_shape = choose_chunk_shape(shape);
+    variable.is_divided = variable.chunk_shape != shape;
+  }
+
+  // `record_index` is 0 for a variable without records.
+  void write_chunks(int variable, size_t record_index, std::span<const double> values) {
+    if (!variables_[variable].is_divided)
+      return add_chunk(variable, variables_[variable].encode_chunk(record_index, values));
+    write_divided_chunks(variable, record_index,
+                         [values](int64_t first_index, std::span<double> range) {
+                           std::copy_n(values.data() + first_index, range.size(), range.data());
+                           return Result<void>();
+                         });
+  }
+
+  void write_divided_chunks(int variable_index, size_t record_index,
+                            const ValueReader& read_values) {
+    const Variable& variable = variables_[variable_index];
+    std::vector<size_t> shape;
+    for (const int dimension : variable.dimensions)
+      shape.push_back(std::max<size_t>(dimensions_[dimension].length, 1));
+    std::vector<double> values(multiply_extents(variable.chunk_shape));
+    for (size_t first_index = 0; first_index < multiply_extents(shape) && status_;) {
+      std::vector<size_t> indexes(shape.size());
+      size_t value_count = 1;
+      for (size_t axis = shape.size(), outer_index = first_index; axis-- > 0;
+           outer_index /= shape[axis]) {
+        const size_t index = outer_index % shape[axis];
+        indexes[axis] = index / variable.chunk_shape[axis];
+        value_count *= std::min(variable.chunk_shape[axis], shape[axis] - index);
+      }
+      indexes.front() += record_index;
+      status_ =
+          read_values(static_cast<int64_t>(first_index), std::span(values).first(value_count));
+      // Zarr pads a chunk that extends past the array.
+      std::ranges::fill(std::span(values).subspan(value_count), 0.0);
+      add_chunk(variable_index, variable.encode_chunk(indexes, values));
+      first_index += value_count;
+    }
+  }
+
+  void add_chunk(int variable, ZarrObject chunk) {
     if (!status_) return;
-    batch_.push_back({variable, variables_[variable].encode_chunk(chunk_index, values)});
+    batch_.push_back({variable, std::move(chunk)});
     batch_size_bytes_ += batch_.back().object.content.size();
     if (batch_size_bytes_ >= kMaxBatchSizeBytes || batch_.size() == kMaxBatchChunkCount)
       write_batch();

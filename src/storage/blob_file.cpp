@@ -7,7 +7,9 @@
 
 #include <algorithm>
 
+#include "common/large_blob.h"
 #include "common/limits.h"
+#include "common/resident_pages.h"
 
 namespace parareal {
 namespace {
@@ -30,6 +32,19 @@ Result<FileDescriptor> open_with_size(const std::filesystem::path& path, int64_t
   RETURN_IF_ERROR(file);
   if (ftruncate(file->get(), size_bytes) == 0) return file;
   const Error error = make_errno_error("resize", path);
+  unlink(path.c_str());
+  return error;
+}
+
+// Concurrent transfers could otherwise each fill most of the free space, and all fail.
+Result<FileDescriptor> open_with_reserved_space(const std::filesystem::path& path,
+                                                int64_t size_bytes) {
+  auto file = open_with_size(path, size_bytes);
+  if (!file || !is_large_blob(size_bytes) || fallocate(file->get(), 0, 0, size_bytes) == 0 ||
+      errno != ENOSPC) {
+    return file;
+  }
+  const Error error = make_errno_error("allocate", path);
   unlink(path.c_str());
   return error;
 }
@@ -148,10 +163,17 @@ Result<BlobMapping> map_blob_file(const BlobFile& blob) {
   RETURN_IF_ERROR(file);
   const size_t size_bytes = blob.size_bytes;
   if (size_bytes == 0) return BlobMapping{};  // mmap refuses a length of 0.
-  void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, file->get(), 0);
+  const bool is_large = is_large_blob(blob.size_bytes);
+  void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | (is_large ? 0 : MAP_POPULATE),
+                       file->get(), 0);
   if (address == MAP_FAILED) return make_errno_error("map", blob.path);
-  return BlobMapping{{static_cast<const std::byte*>(address), size_bytes},
-                     {address, [size_bytes](void* start) { munmap(start, size_bytes); }}};
+  const std::span bytes(static_cast<const std::byte*>(address), size_bytes);
+  const auto registration = is_large ? std::make_shared<SharedMappingRegistration>(bytes) : nullptr;
+  return BlobMapping{bytes,
+                     {address, [size_bytes, registration = registration](void* start) mutable {
+                        registration = nullptr;
+                        munmap(start, size_bytes);
+                      }}};
 }
 
 Result<std::unique_ptr<BlobFileBuilder>> BlobFileBuilder::create(std::filesystem::path path) {
@@ -194,7 +216,7 @@ Result<BlobFile> BlobFileBuilder::finish() {
 
 Result<std::unique_ptr<BlobWriter>> BlobWriter::create(BlobFile blob,
                                                        std::function<void()> handle_write_failure) {
-  auto file = open_with_size(blob.path, blob.size_bytes);
+  auto file = open_with_reserved_space(blob.path, blob.size_bytes);
   if (!file) handle_write_failure();
   RETURN_IF_ERROR(file);
   return std::make_unique<BlobWriter>(std::move(blob), *std::move(file),

@@ -79,7 +79,7 @@ struct BlobMapping {
 };
 
 // Maps the file read-only, without verifying its content. For workers only: a read error or a
-// truncation raises SIGBUS.
+// truncation raises SIGBUS. A large blob's mapping is registered for visit_value_ranges.
 Result<BlobMapping> map_blob_file(const BlobFile& blob);
 
 // Creates or overwrites a file whose digest and size are not known in advance.

@@ -1,4 +1,5 @@
-// The thread that prepares, fsyncs, unlinks and scrubs the files of a BlobStore.
+// The threads that prepare, fsync, unlink and scrub the files of a BlobStore. Large blobs are
+// fsynced and scrubbed on their own thread, so that no smaller one waits for them.
 #pragma once
 
 #include <chrono>
@@ -30,9 +31,9 @@ struct SyncRequest {
 
 class BlobMaintainer {
  public:
-  // Called on the maintainer's thread.
+  // Called on one of the maintainer's threads.
   using SyncHandler = std::function<void(SyncRequest request)>;
-  // Called on the maintainer's thread, for an unreadable blob that has been verified again.
+  // Called on one of the maintainer's threads, for an unreadable blob that has been verified again.
   using ReadableHandler = std::function<void(BlobHandle blob)>;
 
   BlobMaintainer(
@@ -44,35 +45,47 @@ class BlobMaintainer {
   void request_sync(SyncRequest request);
 
   const SyncStatistics& get_statistics() const { return statistics_; }
-  // Increases with each interval and each file, unless the thread is blocked.
-  int64_t get_step_count() const { return step_count_ + store_.get_visited_file_count(); }
+  // Both increase with each interval, file and part of a large file, unless their thread is
+  // blocked.
+  int64_t get_step_count() const {
+    return main_queue_.step_count + store_.get_visited_file_count();
+  }
+  int64_t get_large_blob_step_count() const { return large_blob_queue_.step_count; }
 
  private:
-  void run(const std::stop_token& stop_token);
-  void sync_blobs(const std::vector<SyncRequest>& requests);
-  bool sync_file(const SyncRequest& request);
-  void handle_sync_failure(const SyncRequest& request, const Error& cause);
-  void scrub_blobs();
-  void retry_unreadable_blobs();
+  // The work of one thread.
+  struct Queue {
+    const bool has_large_blobs;
+    std::atomic<int64_t> step_count = 0;
+    // Until the next interval: those that could not be read for lack of memory or descriptors, and
+    // saved blobs whose fsync failed.
+    std::vector<SyncRequest> deferred_requests{};
+    Digest last_scrubbed_digest{};
+    Digest last_retried_digest{};
+    int64_t scrub_budget_bytes = 0;
+
+    std::mutex mutex{};
+    std::condition_variable_any condition{};
+    std::vector<SyncRequest> requests{};  // Guarded by `mutex`.
+  };
+
+  void run(Queue& queue, const std::stop_token& stop_token);
+  void sync_blobs(Queue& queue, const std::vector<SyncRequest>& requests);
+  bool sync_file(Queue& queue, const SyncRequest& request);
+  void handle_sync_failure(Queue& queue, const SyncRequest& request, const Error& cause);
+  Result<void> verify_blob(Queue& queue, const BlobHandle& blob);
+  void scrub_blobs(Queue& queue);
+  void retry_unreadable_blobs(Queue& queue);
 
   BlobStore& store_;
   const MaintenanceOptions options_;
   const SyncHandler handle_synced_;
   const ReadableHandler handle_readable_;
   SyncStatistics statistics_;
-  std::atomic<int64_t> step_count_ = 0;
-
-  // Until the next interval: those that could not be read for lack of memory or descriptors, and
-  // saved blobs whose fsync failed.
-  std::vector<SyncRequest> deferred_requests_;
-  Digest last_scrubbed_digest_;
-  Digest last_retried_digest_;
-  int64_t scrub_budget_bytes_ = 0;
-
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
-  std::vector<SyncRequest> queued_requests_;  // Guarded by `mutex_`.
-  std::jthread thread_;
+  Queue main_queue_{.has_large_blobs = false};
+  Queue large_blob_queue_{.has_large_blobs = true};
+  std::jthread main_thread_;
+  std::jthread large_blob_thread_;
 };
 
 }  // namespace parareal

@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "common/large_blob.h"
+#include "common/limits.h"
+
 namespace parareal {
 namespace {
 
@@ -157,6 +160,11 @@ Result<void> BlobStore::check_free_space(int64_t size_bytes) const {
                     directory_.string(), size_bytes, get_free_bytes());
 }
 
+void BlobStore::record_write_failure(int64_t size_bytes) {
+  // The probe writes that many bytes at each measurement.
+  write_probe_.record_failure(std::min(size_bytes, kMaxBlobSizeBytes));
+}
+
 std::filesystem::path BlobStore::make_temporary_path() {
   return directory_ / fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
 }
@@ -218,7 +226,8 @@ Result<BlobHandle> BlobStore::commit(const BlobFile& temporary_file) {
     return existing_blob;
   }
   RETURN_IF_ERROR(install_file(temporary_file, /*must_sync=*/false));
-  free_bytes_ -= temporary_file.size_bytes;
+  // A large file was reserved or written before the last measurement.
+  if (!is_large_blob(temporary_file.size_bytes)) free_bytes_ -= temporary_file.size_bytes;
   return insert_entry(temporary_file, false);
 }
 
@@ -251,8 +260,13 @@ void BlobStore::remove(const Digest& digest) {
   }
 }
 
-Result<void> BlobStore::verify(const BlobHandle& blob) {
-  const auto checksum = verify_blob_file(get_file(blob));
+Result<void> BlobStore::verify(
+    const BlobHandle& blob, const std::function<void(std::span<const std::byte>)>& observe_chunk) {
+  const auto checksum = read_blob_file(get_file(blob), [&](std::span<const std::byte> chunk) {
+    if (is_large_blob(blob->size_bytes)) ++verified_chunk_count_;
+    if (observe_chunk) observe_chunk(chunk);
+    return Result<void>();
+  });
   if (checksum) {
     blob->checksum = *checksum;
     return {};
@@ -312,6 +326,7 @@ void BlobStore::discard(const BlobHandle& blob, const Error& cause) {
 }
 
 void BlobStore::collect_garbage() {
+  incoming_blobs_.remove_expired_blobs(IncomingBlob::Clock::now() - IncomingBlobs::kRetentionTime);
   std::unique_lock lock(index_mutex_);
   const std::vector<Digest> digests(unpublished_digests_.begin(), unpublished_digests_.end());
   lock.unlock();

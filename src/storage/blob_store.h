@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/blob_file.h"
+#include "storage/incoming_blobs.h"
 #include "storage/spare_files.h"
 #include "storage/write_probe.h"
 
@@ -61,10 +62,11 @@ class BlobStore {
   // Fails with kResourceExhausted if `size_bytes` exceeds get_free_bytes().
   Result<void> check_free_space(int64_t size_bytes) const;
   // The next measurement of the free space checks whether a blob of `size_bytes` can be written.
-  void record_write_failure(int64_t size_bytes) { write_probe_.record_failure(size_bytes); }
+  void record_write_failure(int64_t size_bytes);
   // Returns an unused path on the store's file system. `open` removes all paths that begin with it.
   std::filesystem::path make_temporary_path();
   SpareFiles& get_spare_files() { return spare_files_; }
+  IncomingBlobs& get_incoming_blobs() { return incoming_blobs_; }
   // Starts a temporary file for `commit`. Blocks.
   Result<std::unique_ptr<BlobWriter>> create_writer(const Digest& digest, int64_t size_bytes);
   // Consumes a verified temporary file. An intact copy in the store is kept instead, since it may
@@ -77,8 +79,13 @@ class BlobStore {
   // Unpublishes the blob. `collect_garbage` unlinks its file.
   void remove(const Digest& digest);
 
-  // Reads the blob, and passes an error to `handle_read_error`. Blocks.
-  Result<void> verify(const BlobHandle& blob);
+  // Reads the blob in chunks of kBlobChunkSizeBytes, and passes an error to `handle_read_error`.
+  // Blocks.
+  Result<void> verify(
+      const BlobHandle& blob,
+      const std::function<void(std::span<const std::byte>)>& observe_chunk = nullptr);
+  // Increases with each chunk of a large blob that `verify` reads.
+  int64_t get_verified_chunk_count() const { return verified_chunk_count_; }
   // Discards the blob if `error` proves it missing or corrupt. An I/O or permission error only
   // makes it unreadable. Blocks.
   void handle_read_error(const BlobHandle& blob, const Error& error);
@@ -129,6 +136,7 @@ class BlobStore {
   std::atomic<uint64_t> temporary_file_count_ = 0;
   std::atomic<bool> may_have_missing_files_ = false;
   std::atomic<int64_t> visited_file_count_ = 0;
+  std::atomic<int64_t> verified_chunk_count_ = 0;
   WriteProbe write_probe_;
   SpareFiles spare_files_{[this] { return make_temporary_path(); }};
 
@@ -141,6 +149,9 @@ class BlobStore {
   std::set<Digest> unreadable_digests_;
   // Each pointer expires with its BlobWriter.
   std::vector<std::weak_ptr<const Digest>> writer_digests_;
+  // Has its own mutex. Its writers use the members above.
+  IncomingBlobs incoming_blobs_{std::bind_front(&BlobStore::create_writer, this),
+                                [this](BlobWriter& writer) { return commit(writer); }};
 };
 
 }  // namespace parareal

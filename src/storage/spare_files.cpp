@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/limits.h"
 #include "storage/blob_file.h"
 
 namespace parareal {
@@ -13,14 +14,14 @@ SpareFiles::SpareFiles(std::function<std::filesystem::path()> make_path)
     : make_path_(std::move(make_path)) {}
 
 void SpareFiles::expect_size(int64_t size_bytes) {
-  if (size_bytes < kMinSizeBytes) return;
+  if (size_bytes < kMinSizeBytes || size_bytes > kMaxBlobSizeBytes) return;
   const std::lock_guard lock(mutex_);
   size_bytes_ = std::max(size_bytes_, size_bytes);
   idle_count_ = 0;
 }
 
 std::filesystem::path SpareFiles::take_path(int64_t size_bytes) {
-  if (size_bytes < kMinSizeBytes) return make_path_();
+  if (size_bytes < kMinSizeBytes || size_bytes > kMaxBlobSizeBytes) return make_path_();
   const std::lock_guard lock(mutex_);
   was_busy_ = true;
   idle_count_ = 0;

@@ -17,7 +17,7 @@ namespace parareal {
 // reclaim the memory. Thread-safe.
 class SpareFiles {
  public:
-  // A smaller blob is written to a new file.
+  // A smaller blob, or one above kMaxBlobSizeBytes, is written to a new file.
   static constexpr int64_t kMinSizeBytes = int64_t{1} << 20;
   // One hop writes its input, a coarse output and a correction. Another transfer may overlap it.
   static constexpr size_t kFileCount = 4;

@@ -5,6 +5,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <vector>
 
+#include "common/large_blob.h"
 #include "transport/chunk_codec.h"
 
 namespace parareal {
@@ -36,10 +37,10 @@ asio::awaitable<void> read_encoded_chunk(TlsStream& stream, std::span<char> enco
   if (!outcome) throw PeerError(outcome.error().message);
 }
 
-// Reads the content to its end even if `writer` is null or fails, so the connection stays usable.
+// Reads the content to its end even if `blob` is null or fails, so the connection stays usable.
 asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& offer,
-                                           BlobWriter* writer) {
-  size_t size_bytes = offer.size_bytes;
+                                           IncomingBlob* blob, int64_t first_offset_bytes = 0) {
+  size_t size_bytes = offer.size_bytes - first_offset_bytes;
   const bool is_encoded = !offer.is_inline();
   std::vector<char> encoding_buffer(is_encoded ? get_encoding_buffer_size(kBlobChunkSizeBytes) : 0);
   const auto buffer =
@@ -52,7 +53,8 @@ asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& o
     } else {
       co_await stream.read_exactly(chunk);
     }
-    if (writer != nullptr && outcome) outcome = writer->append(std::as_bytes(chunk));
+    const int64_t offset_bytes = offer.size_bytes - static_cast<int64_t>(size_bytes);
+    if (blob != nullptr && outcome) outcome = blob->write_chunk(offset_bytes, std::as_bytes(chunk));
     size_bytes -= chunk.size();
     // A read of buffered input does not yield, and one transfer must not starve the others.
     if (size_bytes > 0) co_await asio::post(asio::use_awaitable);
@@ -60,24 +62,44 @@ asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& o
   co_return outcome;
 }
 
+// Returns the offset of the first byte that the sender will send.
+asio::awaitable<int64_t> request_content(TlsStream& stream, const BlobOffer& offer,
+                                         const IncomingBlob& blob) {
+  const int64_t offset_bytes = std::min(blob.get_received_size_bytes(), offer.size_bytes - 1);
+  if (offset_bytes == 0) {
+    co_await send_reply(stream, BlobReply::kSendContent);
+    co_return 0;
+  }
+  std::string frames;
+  append_frame(std::string(1, static_cast<char>(BlobReply::kResumeContent)), frames);
+  append_frame(format_resume_offset(offset_bytes), frames);
+  stream.append_output(frames);
+  co_await stream.flush_output();
+  co_return offset_bytes;
+}
+
 asio::awaitable<Result<BlobHandle>> receive_blob(LinkContext& context, TlsStream& stream,
                                                  const BlobOffer& offer) {
   const auto start_time = TlsStream::Clock::now();
-  if (BlobHandle blob = context.store.find(offer.digest); blob && context.store.verify(blob)) {
+  // Reading a large copy would delay every other transfer. Each use of it verifies it.
+  if (BlobHandle blob = context.store.find(offer.digest);
+      blob && (is_large_blob(blob->size_bytes) || context.store.verify(blob))) {
     if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
     co_return blob;
   }
-  const auto writer = context.store.create_writer(offer.digest, offer.size_bytes);
-  if (!writer) {
+  const auto blob = context.store.get_incoming_blobs().open_blob(offer.digest, offer.size_bytes);
+  if (!blob) {
     if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
-    co_return writer.error();
+    co_return blob.error();
   }
-  if (!offer.is_inline()) co_await send_reply(stream, BlobReply::kSendContent);
-  const Result<void> outcome = co_await read_content(stream, offer, writer->get());
+  int64_t offset_bytes = 0;
+  if (!offer.is_inline()) offset_bytes = co_await request_content(stream, offer, **blob);
+  context.statistics.resumed_bytes_total += offset_bytes;
+  const Result<void> outcome = co_await read_content(stream, offer, blob->get(), offset_bytes);
   if (!outcome) co_return outcome.error();
-  context.statistics.received.record_transfer(offer.size_bytes,
+  context.statistics.received.record_transfer(offer.size_bytes - offset_bytes,
                                               TlsStream::Clock::now() - start_time);
-  co_return context.store.commit(**writer);
+  co_return (*blob)->commit();
 }
 
 // Reports the outcome of a transfer locally, and returns the reply to its sender.
@@ -102,6 +124,10 @@ asio::awaitable<void> receive_blobs(LinkContext& context, std::string address,
     while (true) {
       const std::string payload = co_await stream->read_frame(kBlobOfferSizeBytes);
       const BlobOffer offer = get_or_throw(parse_blob_offer(payload));
+      if (!offer.is_inline() && context.store.get_incoming_blobs().is_progressing(offer.digest)) {
+        co_await send_reply(*stream, BlobReply::kInProgress);
+        continue;
+      }
       Result<BlobHandle> blob = co_await receive_blob(context, *stream, offer);
       const BlobReply reply = report_transfer(context, address, std::move(blob));
       co_await send_reply(*stream, reply);

@@ -1,10 +1,13 @@
 #include "transport/blob_sender.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "common/large_blob.h"
 #include "transport/chunk_codec.h"
 
 namespace parareal {
@@ -27,7 +30,8 @@ BlobSender::BlobSender(asio::any_io_executor executor, LinkContext& context)
       encoding_buffer_(std::make_unique_for_overwrite<char[]>(kEncodingBufferSizeBytes)) {}
 
 void BlobSender::send_blob(const std::string& address, BlobHandle blob) {
-  const LinkKey key{address, blob->size_bytes <= kMaxInlineBlobSizeBytes};
+  const LinkKey key{address, blob->size_bytes <= kMaxInlineBlobSizeBytes,
+                    is_large_blob(blob->size_bytes)};
   const auto [entry, is_new] = links_.try_emplace(key, asio::steady_timer(executor_));
   Link& link = entry->second;
   if (std::ranges::find(link.queued_blobs, blob) != link.queued_blobs.end()) return;
@@ -88,20 +92,28 @@ asio::awaitable<BlobReply> BlobSender::transfer_blob(TlsStream& stream, BlobHand
   std::string frame;
   append_frame(format_blob_offer(offer), frame);
   stream.append_output(frame);
+  int64_t offset_bytes = 0;
   if (!offer.is_inline()) {
     co_await stream.flush_output();
     const BlobReply reply = co_await read_reply(stream);
-    if (reply != BlobReply::kSendContent) co_return reply;
+    if (reply == BlobReply::kResumeContent) {
+      const std::string payload = co_await stream.read_frame(kResumeOffsetSizeBytes);
+      offset_bytes = get_or_throw(parse_resume_offset(payload, offer.size_bytes));
+    } else if (reply != BlobReply::kSendContent) {
+      co_return reply;
+    }
   }
-  const BlobReply reply = co_await send_content(stream, *file, blob);
-  context_.statistics.sent.record_transfer(offer.size_bytes, TlsStream::Clock::now() - start_time);
+  const BlobReply reply = co_await send_content(stream, *file, blob, offset_bytes);
+  context_.statistics.sent.record_transfer(offer.size_bytes - offset_bytes,
+                                           TlsStream::Clock::now() - start_time);
   co_return reply;
 }
 
 asio::awaitable<BlobReply> BlobSender::send_content(TlsStream& stream, const FileDescriptor& file,
-                                                    BlobHandle blob) {
+                                                    BlobHandle blob, int64_t offset_bytes) {
   const bool is_encoded = blob->size_bytes > kMaxInlineBlobSizeBytes;
-  size_t remaining_size_bytes = blob->size_bytes;
+  size_t remaining_size_bytes = blob->size_bytes - offset_bytes;
+  lseek(file.get(), offset_bytes, SEEK_SET);
   do {
     const std::span chunk(chunk_buffer_.get(), std::min(remaining_size_bytes, kBlobChunkSizeBytes));
     if (!read_exactly(file.get(), std::as_writable_bytes(chunk))) {

@@ -20,10 +20,12 @@ class BlobSender {
   void send_blob(const std::string& address, BlobHandle blob);
 
  private:
-  // Inline blobs have a connection of their own, so that they never wait behind a large one.
+  // Inline and large blobs have connections of their own, so that no blob waits behind a much
+  // larger one.
   struct LinkKey {
     std::string address;
     bool is_inline;
+    bool is_large;
     auto operator<=>(const LinkKey&) const = default;
   };
   struct Link {
@@ -37,7 +39,7 @@ class BlobSender {
   asio::awaitable<void> attempt_transfer(const std::string& address, Link& link);
   asio::awaitable<BlobReply> transfer_blob(TlsStream& stream, BlobHandle blob);
   asio::awaitable<BlobReply> send_content(TlsStream& stream, const FileDescriptor& file,
-                                          BlobHandle blob);
+                                          BlobHandle blob, int64_t offset_bytes);
   void append_chunk(TlsStream& stream, std::string_view chunk, bool is_encoded);
 
   const asio::any_io_executor executor_;

@@ -74,6 +74,21 @@ std::string format_blob_offer(const BlobOffer& offer) {
   return payload;
 }
 
+std::string format_resume_offset(int64_t offset_bytes) {
+  std::string payload;
+  append_integer(offset_bytes, payload);
+  return payload;
+}
+
+Result<int64_t> parse_resume_offset(std::string_view payload, int64_t blob_size_bytes) {
+  const int64_t offset_bytes =
+      payload.size() == kResumeOffsetSizeBytes ? load_integer<int64_t>(payload.data()) : -1;
+  if (offset_bytes >= 0 && offset_bytes < blob_size_bytes) return offset_bytes;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a transfer resumes at offset_bytes={}; expected 0 <= offset_bytes < {}",
+                    offset_bytes, blob_size_bytes);
+}
+
 Result<BlobOffer> parse_blob_offer(std::string_view payload) {
   if (payload.size() != kBlobOfferSizeBytes) {
     return make_error(ErrorCode::kInvalidArgument, "blob offer has {} bytes; expected {}",

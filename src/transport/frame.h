@@ -35,7 +35,15 @@ struct BlobOffer {
   bool is_inline() const { return size_bytes <= kMaxInlineBlobSizeBytes; }
 };
 
-enum class BlobReply : uint8_t { kStored = 1, kSendContent = 2, kRefused = 3, kCorrupt = 4 };
+enum class BlobReply : uint8_t {
+  kStored = 1,
+  kSendContent = 2,
+  kRefused = 3,
+  kCorrupt = 4,
+  kResumeContent = 5,  // A frame with the offset follows.
+  kInProgress = 6,     // Another sender is making progress with this blob.
+};
+inline constexpr size_t kResumeOffsetSizeBytes = 8;
 
 // Appends the size of `payload` and then `payload`.
 void append_frame(std::string_view payload, std::string& output);
@@ -48,5 +56,8 @@ Result<Hello> parse_hello(std::string_view payload);
 
 std::string format_blob_offer(const BlobOffer& offer);
 Result<BlobOffer> parse_blob_offer(std::string_view payload);
+
+std::string format_resume_offset(int64_t offset_bytes);
+Result<int64_t> parse_resume_offset(std::string_view payload, int64_t blob_size_bytes);
 
 }  // namespace parareal

@@ -206,6 +206,22 @@ TEST_F(TransportTest, SmallerBlobOvertakesWaitingOnes) {
               ElementsAre(digests[0], digests[2], digests[1]));
 }
 
+TEST_F(TransportTest, InterruptedLargeTransferResumesFromAnySender) {
+  constexpr int64_t kReceivedSizeBytes = (int64_t{20} << 20) + 3;
+  const std::string content = generate_content((size_t{33} << 20) + 5);
+  const Digest digest = compute_digest(content);
+  {
+    const auto blob =
+        *receiver_->store->get_incoming_blobs().open_blob(digest, std::ssize(content));
+    ASSERT_TRUE(blob->write_chunk(0, std::as_bytes(std::span(content)).first(kReceivedSizeBytes)));
+  }
+  send_blob(content);
+  ASSERT_TRUE(wait_for_blobs(1));
+  EXPECT_TRUE(receiver_->read_blob(digest) == content);
+  EXPECT_EQ(receiver_->get_statistics().received.bytes_total,
+            std::ssize(content) - kReceivedSizeBytes);
+}
+
 TEST_F(TransportTest, BlobThatThePeerHasIsReportedWithoutATransfer) {
   const std::string content = generate_content(kLargeSizeBytes);
   receiver_->add_blob(content);

@@ -33,10 +33,10 @@ Result<void> commit_file(BlobStore& store, const std::filesystem::path& path, co
 
 Result<pb::ModelDescription> write_field_files(ModelInstance& model,
                                                const std::string& path_prefix) {
-  const Result<ModelDescription> description =
+  Result<ModelDescription> description =
       read_model_description(model, /*includes_initial_state=*/false);
   RETURN_IF_ERROR(description);
-  const EncodedModelDescription encoded = encode_model_description(*description);
+  const EncodedModelDescription encoded = encode_model_description(*std::move(description));
   for (int index = kFirstFieldIndex; const std::vector<double>& values : encoded.arrays)
     RETURN_IF_ERROR(write_array(path_prefix, index++, values));
   return encoded.description;

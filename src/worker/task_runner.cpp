@@ -64,6 +64,7 @@ struct TaskRunner::ActiveTask {
   SuspendableTimer timer;  // First the timeout, then the artificial cost.
   std::shared_ptr<WorkerProcess> worker{};
   std::vector<BlobHandle> inputs{};  // Those of the task, then those of the job.
+  int64_t state_size_bytes = 0;      // The largest of the problem's and those of the task's blobs.
   std::string output_path_prefix{};
   std::shared_ptr<const void> refill_pause{};
   pb::TaskResult result{};
@@ -73,10 +74,10 @@ struct TaskRunner::ActiveTask {
   bool has_ended = false;
 };
 
-TaskRunner::TaskRunner(asio::any_io_executor event_loop, asio::any_io_executor file_executor,
+TaskRunner::TaskRunner(asio::any_io_executor event_loop, FileExecutors file_executors,
                        BlobStore& store, WorkerPool& pool, double cost_scale, Handlers handlers)
     : event_loop_(std::move(event_loop)),
-      file_executor_(std::move(file_executor)),
+      file_executors_(std::move(file_executors)),
       store_(store),
       pool_(pool),
       cost_scale_(cost_scale),
@@ -101,7 +102,10 @@ void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
 
 Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description) {
   const pb::Problem& problem = task->job->problem();
-  RETURN_IF_ERROR(store_.check_free_space(problem.state_size_bytes()));
+  task->state_size_bytes = problem.state_size_bytes();
+  for (const pb::Blob& input : description.inputs())
+    task->state_size_bytes = std::max(task->state_size_bytes, input.size_bytes());
+  RETURN_IF_ERROR(store_.check_free_space(task->state_size_bytes));
   for (const pb::Blob& input : description.inputs()) {
     const auto blob = store_.find_expected(input.digest());
     RETURN_IF_ERROR(blob);
@@ -150,22 +154,25 @@ void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerRespo
   }
   if (!response) return diagnose_failure(task, response.error());
   task->result = response->result();
+  for (const pb::Blob& output : task->result.outputs())
+    task->state_size_bytes = std::max(task->state_size_bytes, output.size_bytes());
   commit_outputs(task, *response);
   charge_cost(task, *response);
 }
 
 void TaskRunner::commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response) {
   ++task->pending_stage_count;
-  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), response,
-                              output_path_prefix = task->output_path_prefix] {
-    auto outputs = commit_output_files(store_, output_path_prefix, response);
-    asio::post(event_loop_, [this, weak_task, outputs = std::move(outputs)] {
-      if (const TaskPointer task = weak_task.lock()) {
-        task->outputs = outputs;
-        complete_stage(task);
-      }
-    });
-  });
+  asio::post(file_executors_.select_executor(task->state_size_bytes),
+             [this, weak_task = std::weak_ptr(task), response,
+              output_path_prefix = task->output_path_prefix] {
+               auto outputs = commit_output_files(store_, output_path_prefix, response);
+               asio::post(event_loop_, [this, weak_task, outputs = std::move(outputs)] {
+                 if (const TaskPointer task = weak_task.lock()) {
+                   task->outputs = outputs;
+                   complete_stage(task);
+                 }
+               });
+             });
 }
 
 // Only the computation counts toward the cost, so the service's own overhead stays visible. The
@@ -214,7 +221,7 @@ void TaskRunner::complete_stage(const TaskPointer& task) {
 // A damaged input can also kill a worker, with SIGBUS, so every failure checks the inputs.
 void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
   if (error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted) {
-    store_.record_write_failure(task->job->problem().state_size_bytes());
+    store_.record_write_failure(task->state_size_bytes);
   }
   // Idle workers can share the cause, such as a damaged layer of the bundle.
   if (error.code == ErrorCode::kModelFailure || error.code == ErrorCode::kDataLoss)
@@ -223,20 +230,21 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
     task->worker->terminate();
     if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);
   }
-  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, inputs = task->inputs,
-                              output_path_prefix = task->output_path_prefix] {
-    remove_output_files(output_path_prefix);
-    if (weak_task.expired()) return;
-    Error cause = error;
-    for (const BlobHandle& input : inputs) {
-      if (const auto outcome = store_.verify(input); !outcome) cause = outcome.error();
-    }
-    asio::post(event_loop_, [this, weak_task, cause] {
-      if (const TaskPointer task = weak_task.lock()) {
-        fail_task(task, classify_error(cause), cause.message);
-      }
-    });
-  });
+  asio::post(file_executors_.select_executor(task->state_size_bytes),
+             [this, weak_task = std::weak_ptr(task), error, inputs = task->inputs,
+              output_path_prefix = task->output_path_prefix] {
+               remove_output_files(output_path_prefix);
+               if (weak_task.expired()) return;
+               Error cause = error;
+               for (const BlobHandle& input : inputs) {
+                 if (const auto outcome = store_.verify(input); !outcome) cause = outcome.error();
+               }
+               asio::post(event_loop_, [this, weak_task, cause] {
+                 if (const TaskPointer task = weak_task.lock()) {
+                   fail_task(task, classify_error(cause), cause.message);
+                 }
+               });
+             });
 }
 
 void TaskRunner::fail_task(const TaskPointer& task, TaskFailure failure,

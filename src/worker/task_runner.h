@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/node.h"
+#include "worker/file_executors.h"
 #include "worker/process/suspendable_timer.h"
 #include "worker/process/worker_pool.h"
 
@@ -23,8 +24,7 @@ class TaskRunner {
         handle_failed;
   };
 
-  // File operations run on `file_executor`.
-  TaskRunner(boost::asio::any_io_executor event_loop, boost::asio::any_io_executor file_executor,
+  TaskRunner(boost::asio::any_io_executor event_loop, FileExecutors file_executors,
              BlobStore& store, WorkerPool& pool, double cost_scale, Handlers handlers);
   // Cancels every task.
   ~TaskRunner();
@@ -53,7 +53,7 @@ class TaskRunner {
   bool end_task(ActiveTask& task);
 
   const boost::asio::any_io_executor event_loop_;
-  const boost::asio::any_io_executor file_executor_;
+  const FileExecutors file_executors_;
   BlobStore& store_;
   WorkerPool& pool_;
   const double cost_scale_;

@@ -58,7 +58,8 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
     options.command.heartbeat_interval = heartbeat_interval;
     pool_.emplace(loop_.get_executor(), *store, options);
     runner_.emplace(
-        loop_.get_executor(), file_thread_.loop.get_executor(), *store, *pool_, cost_scale,
+        loop_.get_executor(), FileExecutors{file_thread_.loop.get_executor()}, *store, *pool_,
+        cost_scale,
         TaskRunner::Handlers{
             [this](TaskId task_id, const pb::TaskResult& result) { results_[task_id] = result; },
             [this](TaskId task_id, TaskFailure kind, const std::string& message) {

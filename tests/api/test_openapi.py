@@ -156,6 +156,7 @@ def exercise_data_set(api: DocumentedApi) -> None:
     blob = {"sha256": hashlib.sha256(b"a part").hexdigest(), "size_bytes": 6}
     content = {"sha256": upload_blob(json.dumps({"description": {}, "blobs": [blob]}).encode())}
     assert api.call("storeDataSetBlobs", {"blobs": [blob]}, **key)["missing"] == [blob["sha256"]]
+    assert api.call("getUploadStatus", sha256=blob["sha256"]) == {"received_size_bytes": 0}
     upload_blob(b"a part")
     assert api.call("completeDataSet", content, **key)["missing"] == [blob["sha256"]]
     assert api.call("storeDataSetBlobs", {"blobs": [blob]}, **key)["missing"] == []

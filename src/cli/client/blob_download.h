@@ -20,6 +20,7 @@ class BlobDownload {
   // Requests the missing bytes. Succeeds once the download has ended: with the right digest, or
   // with an error of `handle_chunk`, which no other node could remedy.
   Result<void> resume_from_node(const std::string& node_url);
+  int64_t get_received_size_bytes() const { return received_size_bytes_; }
   const Result<void>& get_handler_outcome() const { return handler_outcome_; }
 
  private:

@@ -9,6 +9,7 @@
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "common/file.h"
+#include "common/large_blob.h"
 #include "protocol/client/pending_blob.h"
 
 namespace parareal::cli {
@@ -144,29 +145,58 @@ Result<std::string> ClusterClient::download_blob(const std::string& owner_target
 
 Result<void> ClusterClient::upload_blob(const std::string& node_url, const Digest& digest,
                                         std::span<const std::byte> bytes) const {
-  RETURN_IF_ERROR(send_to_node(node_url, {.method = "PUT",
-                                          .target = "/v1/blobs/" + format_hex(digest),
-                                          .body = bytes,
-                                          .content_type = "application/octet-stream"}));
-  return {};
+  return upload_stream(node_url, digest, std::ssize(bytes),
+                       [bytes](int64_t offset_bytes, std::span<std::byte> chunk) {
+                         std::copy_n(bytes.data() + offset_bytes, chunk.size(), chunk.data());
+                         return Result<void>();
+                       });
 }
 
 Result<void> ClusterClient::upload_file(const std::string& node_url, const Digest& digest,
                                         const std::filesystem::path& path) const {
   const Result<FileDescriptor> file = open_file(path, O_RDONLY);
   RETURN_IF_ERROR(file);
-  const auto read_body = [&](int64_t offset_bytes, std::span<std::byte> bytes) -> Result<void> {
+  const auto read_chunk = [&](int64_t offset_bytes, std::span<std::byte> bytes) -> Result<void> {
     if (lseek(file->get(), offset_bytes, SEEK_SET) >= 0 && read_exactly(file->get(), bytes))
       return {};
     // Another node would not help, so the code is not kIo.
     return Error{ErrorCode::kInvalidArgument, make_errno_error("read", path).message};
   };
-  RETURN_IF_ERROR(send_to_node(node_url, {.method = "PUT",
-                                          .target = "/v1/blobs/" + format_hex(digest),
-                                          .content_type = "application/octet-stream",
-                                          .read_body = read_body,
-                                          .body_size_bytes = lseek(file->get(), 0, SEEK_END)}));
-  return {};
+  return upload_stream(node_url, digest, lseek(file->get(), 0, SEEK_END), read_chunk);
+}
+
+Result<void> ClusterClient::upload_stream(const std::string& node_url, const Digest& digest,
+                                          int64_t size_bytes, const ChunkReader& read_chunk) const {
+  const std::string target = "/v1/blobs/" + format_hex(digest);
+  Result<void> outcome;
+  // Each attempt after the first requires that the node has received more.
+  for (int64_t previous_offset_bytes = -1;;) {
+    int64_t offset_bytes = 0;
+    if (is_large_blob(size_bytes)) {
+      const Result<nlohmann::json> status = call_node(node_url, "GET", target + "/upload");
+      RETURN_IF_ERROR(status);
+      offset_bytes =
+          std::clamp<int64_t>(status->value("received_size_bytes", int64_t{0}), 0, size_bytes);
+    }
+    if (offset_bytes <= std::exchange(previous_offset_bytes, offset_bytes)) return outcome;
+    const auto read_body = [&](int64_t body_offset_bytes, std::span<std::byte> bytes) {
+      return read_chunk(offset_bytes + body_offset_bytes, bytes);
+    };
+    const Result<std::string> response = send_to_node(
+        node_url,
+        {.method = "PUT",
+         .target =
+             offset_bytes == 0 ? target : fmt::format("{}?offset_bytes={}", target, offset_bytes),
+         .content_type = "application/octet-stream",
+         .read_body = read_body,
+         .body_size_bytes = size_bytes - offset_bytes});
+    if (response) return {};
+    outcome = response.error();
+    // The node has dropped the bytes that it reported.
+    if (response.error().code == ErrorCode::kConflict)
+      return Error{ErrorCode::kUnavailable, response.error().message};
+    if (!is_retryable(outcome)) return outcome;
+  }
 }
 
 Result<std::string> ClusterClient::send_to_node(const std::string& node_url,

@@ -58,6 +58,9 @@ class ClusterClient {
                            const std::filesystem::path& path) const;
 
  private:
+  // Resumes a large blob where the node's copy ends.
+  Result<void> upload_stream(const std::string& node_url, const Digest& digest, int64_t size_bytes,
+                             const ChunkReader& read_chunk) const;
   // The nodes in the order in which to try them: those that failed recently come last.
   std::vector<std::string> rank_nodes(const std::vector<std::string>& preferred_urls);
   // Returns whether any node has accepted a connection so far.

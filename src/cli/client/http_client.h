@@ -24,14 +24,16 @@ struct HttpCredentials {
 using ChunkHandler =
     std::function<Result<void>(int64_t offset_bytes, std::span<const std::byte> bytes)>;
 
+// Fills `bytes` from `offset_bytes` of a stream.
+using ChunkReader = std::function<Result<void>(int64_t offset_bytes, std::span<std::byte> bytes)>;
+
 struct HttpRequest {
   std::string method = "GET";
   std::string target;  // The path and query, already escaped.
   std::span<const std::byte> body{};
   std::string content_type = "application/json";
-  // If set, it replaces `body`: it fills its argument with the bytes at `offset_bytes` of a body of
-  // `body_size_bytes`. Its error ends the request and is returned.
-  std::function<Result<void>(int64_t offset_bytes, std::span<std::byte> bytes)> read_body{};
+  // If set, it replaces `body`, with `body_size_bytes`. Its error ends the request and is returned.
+  ChunkReader read_body{};
   int64_t body_size_bytes = 0;
   // If set, it gets the body of a successful response. Its error ends the request and is returned.
   ChunkHandler handle_response_chunk{};

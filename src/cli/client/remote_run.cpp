@@ -9,6 +9,7 @@
 #include "cli/client/blob_download.h"
 #include "common/digest.h"
 #include "common/file.h"
+#include "common/large_blob.h"
 #include "job/certificate_json.h"
 #include "protocol/client/pending_blob.h"
 
@@ -111,8 +112,15 @@ Result<void> RemoteRun::stream_blob(const pb::Blob& blob, const ChunkHandler& ha
     }
     return outcome;
   };
-  RETURN_IF_ERROR(client_->retry_on_nodes(download_with_fallback, holder_urls));
-  return download.get_handler_outcome();
+  // A long download may meet several outages. The retry timeout starts again after any progress.
+  for (int64_t max_size_bytes = 0;;) {
+    Result<void> outcome = client_->retry_on_nodes(download_with_fallback, holder_urls);
+    if (outcome) return download.get_handler_outcome();
+    const int64_t size_bytes = download.get_received_size_bytes();
+    if (outcome.error().code != ErrorCode::kUnavailable || !is_large_blob(blob.size_bytes()) ||
+        size_bytes <= std::exchange(max_size_bytes, size_bytes))
+      return outcome;
+  }
 }
 
 Result<void> RemoteRun::download_blob_to_file(const pb::Blob& blob,

@@ -22,7 +22,7 @@ using nlohmann::json;
 using Kind = ContinuationSource::Kind;
 
 Result<Continuation> load_raw_file(const ContinuationSource& source) {
-  const Result<std::string> bytes = read_file(source.path, kMaxBlobSizeBytes);
+  const Result<std::string> bytes = read_file(source.path, kMaxStateArraySizeBytes);
   RETURN_IF_ERROR(bytes);
   if (bytes->empty() || bytes->size() % sizeof(double) != 0) {
     return make_error(

@@ -27,6 +27,9 @@ void inherit_tolerances(const pb::Problem& earlier, json& document) {
 
 // The number of threads or ranks may affect the bits of the fine solver.
 void inherit_slot_count(const pb::Problem& earlier, json& document) {
+  if (earlier.model_memory_bytes() > 0)
+    document.emplace("memory_gib",
+                     std::ldexp(static_cast<double>(earlier.model_memory_bytes()), -30));
   if (earlier.slots_per_solve() > 0) document.emplace("slots_per_solve", earlier.slots_per_solve());
 }
 

@@ -337,8 +337,9 @@ void Variable::unpack_values(std::span<double> values) const {
 }
 
 Result<std::vector<double>> Variable::read_values(std::span<const size_t> start,
-                                                  std::span<const size_t> count) const {
-  RETURN_IF_ERROR(check_read_size(count));
+                                                  std::span<const size_t> count,
+                                                  double max_value_count) const {
+  RETURN_IF_ERROR(check_read_size(count, max_value_count));
   RETURN_IF_ERROR(check_attribute_types());
   std::vector<double> values(count_values(count));
   auto lock = lock_netcdf_library();
@@ -354,11 +355,11 @@ Result<std::vector<double>> Variable::read_values(std::span<const size_t> start,
   return values;
 }
 
-Result<std::vector<double>> Variable::read_all_values() const {
+Result<std::vector<double>> Variable::read_all_values(double max_value_count) const {
   std::vector<size_t> count;
   count.reserve(dimensions_.size());
   for (const Dimension& dimension : dimensions_) count.push_back(dimension.length);
-  return read_values(std::vector<size_t>(count.size()), count);
+  return read_values(std::vector<size_t>(count.size()), count, max_value_count);
 }
 
 double widen_float(float value) { return std::stod(fmt::to_string(value)); }

@@ -26,8 +26,11 @@ double widen_float(float value);
 
 size_t count_values(std::span<const size_t> shape);
 
-// The default limit bounds the memory of one read to 1 GiB.
-Result<void> check_read_size(std::span<const size_t> shape, double max_value_count = 0x1p27);
+// Bounds the memory of one read to 1 GiB.
+inline constexpr double kDefaultReadValueLimit = 0x1p27;
+
+Result<void> check_read_size(std::span<const size_t> shape,
+                             double max_value_count = kDefaultReadValueLimit);
 
 // Valid while its Dataset is open.
 class Variable {
@@ -66,8 +69,10 @@ class Variable {
   // Reads a hyperslab and unpacks it. Fill values, missing values and infinite ones become NaN.
   // The valid range is not applied.
   Result<std::vector<double>> read_values(std::span<const size_t> start,
-                                          std::span<const size_t> count) const;
-  Result<std::vector<double>> read_all_values() const;
+                                          std::span<const size_t> count,
+                                          double max_value_count = kDefaultReadValueLimit) const;
+  Result<std::vector<double>> read_all_values(
+      double max_value_count = kDefaultReadValueLimit) const;
 
  private:
   bool is_packed_integer() const;

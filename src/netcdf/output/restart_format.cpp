@@ -84,7 +84,8 @@ Result<Restart> read_restart(const std::filesystem::path& path) {
                       "it is not a restart file; expected one that --restart wrote, with {}={}",
                       kFormatAttribute, kFormatVersion);
   }
-  Result<std::vector<double>> values = state->read_all_values();
+  Result<std::vector<double>> values =
+      state->read_all_values(static_cast<double>(kMaxStateArraySizeBytes) / sizeof(double));
   RETURN_IF_ERROR(values);
   Restart restart;
   restart.state = *std::move(values);

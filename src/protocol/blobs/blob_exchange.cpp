@@ -144,6 +144,11 @@ BlobExchange::Fetch* BlobExchange::renew_fetch(const Digest& digest, DeferredCal
 
 void BlobExchange::request_blob(Fetch& fetch, const std::string& source_name,
                                 pb::Envelope request) {
+  // A long transfer is not overdue, and needs no other source, while it makes progress.
+  if (context_.runtime.get_environment().is_receiving_blob(request.blob_request().digest())) {
+    fetch.first_request_times.clear();
+    return;
+  }
   // Several slices may need one digest, and each may be the only one that can regenerate it, so
   // requests are limited for each addressee separately.
   const auto addressee = std::tuple(source_name, request.run_id(), request.slice_index(),

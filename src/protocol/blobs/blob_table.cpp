@@ -103,6 +103,11 @@ bool BlobTable::make_durable(const Digest& digest) {
   return blob->second.durability == Durability::kDurable;
 }
 
+bool BlobTable::is_durable(const Digest& digest) const {
+  const auto blob = blobs_.find(digest);
+  return blob != blobs_.end() && blob->second.durability == Durability::kDurable;
+}
+
 void BlobTable::expire_verification(const Digest& digest) {
   const auto blob = blobs_.find(digest);
   if (blob != blobs_.end() && blob->second.durability == Durability::kDurable) {

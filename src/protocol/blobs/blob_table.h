@@ -48,6 +48,7 @@ class BlobTable {
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
   bool make_durable(const Digest& digest);
+  bool is_durable(const Digest& digest) const;
   // Has the next `make_durable` read the file again.
   void expire_verification(const Digest& digest);
   // Whether the file was read since this function first saw the latest drain of any node.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "common/large_blob.h"
 #include "protocol/record/record_state.h"
 
 namespace parareal {
@@ -64,23 +65,32 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
     while (copy->request_count < blobs_.size() && copy->outstanding_bytes < kCopyWindowBytes) {
       const pb::Blob& blob = blobs_[copy->request_count++];
       copy->outstanding_bytes += blob.size_bytes();
-      pb::Envelope message = make_envelope(summary_.run_id());
-      pb::CopyRequest& request = *message.mutable_copy_request();
-      request.set_digest(blob.digest());
-      request.set_submission_id(submission_id_);
-      if (copy->source_name != context_.runtime.get_name())
-        request.add_source_names(copy->source_name);
-      request.add_source_names(context_.runtime.get_name());
-      context_.messenger.call(copy->holder.name(), std::move(message),
-                              std::bind_front(&InputDistribution::handle_reply, shared_from_this(),
-                                              copy, blob.size_bytes()),
-                              kInputCopyTimeout);
+      request_blob(copy, blob);
     }
   }
 
-  void handle_reply(const std::shared_ptr<Copy>& copy, int64_t size_bytes,
+  void request_blob(const std::shared_ptr<Copy>& copy, const pb::Blob& blob) {
+    pb::Envelope message = make_envelope(summary_.run_id());
+    pb::CopyRequest& request = *message.mutable_copy_request();
+    request.set_digest(blob.digest());
+    request.set_submission_id(submission_id_);
+    if (is_large_blob(blob.size_bytes())) {
+      request.set_size_bytes(blob.size_bytes());
+      request.set_accepts_progress(true);
+    }
+    if (copy->source_name != context_.runtime.get_name())
+      request.add_source_names(copy->source_name);
+    request.add_source_names(context_.runtime.get_name());
+    context_.messenger.call(
+        copy->holder.name(), std::move(message),
+        std::bind_front(&InputDistribution::handle_reply, shared_from_this(), copy, blob),
+        kInputCopyTimeout);
+  }
+
+  void handle_reply(const std::shared_ptr<Copy>& copy, const pb::Blob& blob,
                     const pb::Envelope* reply) {
-    copy->outstanding_bytes -= size_bytes;
+    if (reply && reply->copy_result().is_in_progress()) return request_blob(copy, blob);
+    copy->outstanding_bytes -= blob.size_bytes();
     copy->stored_count +=
         reply && reply->copy_result().is_stored() && is_same_disk(reply->sender(), copy->holder);
     if (++copy->reply_count == copy->stored_count) request_blobs(copy);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/large_blob.h"
 #include "protocol/client/thinned_pin_releaser.h"
 #include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
@@ -139,7 +140,13 @@ void RunCopyCheck::advance_verification(const std::shared_ptr<Verification>& ver
   verification->called_names.insert(name);
   pb::Envelope message = make_envelope(run_id_);
   *message.mutable_copy_request() = make_request(*verification, witnesses, name);
-  const auto handle_reply = [this, verification, &witnesses](const pb::Envelope* reply) {
+  if (is_large_blob(blob.request.size_bytes()))
+    message.mutable_copy_request()->set_accepts_progress(true);
+  const auto handle_reply = [this, verification, &witnesses, name](const pb::Envelope* reply) {
+    if (reply && reply->copy_result().is_in_progress()) {
+      verification->called_names.erase(name);
+      return advance_verification(verification);
+    }
     if (reply && reply->copy_result().is_stored() &&
         (departure_.are_lost() || !reply->copy_result().is_sender_draining())) {
       witnesses.emplace(reply->sender().name(), reply->sender().boot_id());

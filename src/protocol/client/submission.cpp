@@ -44,11 +44,13 @@ Result<void> check_memory(const Membership& membership, const pb::Problem& probl
     largest_bytes = std::max(largest_bytes, member->process().memory_bytes());
   }
   if (largest_bytes == 0) return {};
-  return make_error(
-      ErrorCode::kResourceExhausted,
-      "the job has state_size_bytes={} and needs at least {} bytes of memory, but the "
-      "largest node has memory_bytes={}; use a smaller grid or larger nodes",
-      problem.state_size_bytes(), get_required_memory_bytes(problem), largest_bytes);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the job has state_size_bytes={} and memory_gib={:g}, and needs at least {} "
+                    "bytes of memory, but the "
+                    "largest node has memory_bytes={}; use a smaller model or larger nodes",
+                    problem.state_size_bytes(),
+                    std::ldexp(static_cast<double>(problem.model_memory_bytes()), -30),
+                    get_required_memory_bytes(problem), largest_bytes);
 }
 
 Result<void> check_cpu_class(const Membership& membership, const pb::Problem& problem) {

@@ -15,6 +15,9 @@ class NullEnvironment : public Environment {
   int64_t get_wall_time_ms() const override { return 0; }
   int64_t get_free_disk_bytes() const override { return 0; }
   bool has_blob_file(const Digest& digest) const override { return digest == incoming_digest; }
+  bool is_receiving_blob(const Digest& digest) const override {
+    return digest == progressing_digest;
+  }
   void write_log(LogLevel, std::string_view) override {}
   void send_message(const std::string&, std::string) override {}
   void send_bulk_probe(const std::string&, std::string) override {}
@@ -34,6 +37,7 @@ class NullEnvironment : public Environment {
 
   Instant time{};
   Digest incoming_digest;
+  Digest progressing_digest;
   uint64_t last_sync_id = 0;
   std::string stop_reason;
 };

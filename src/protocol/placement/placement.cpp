@@ -127,7 +127,21 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size) {
 }
 
 int64_t get_required_memory_bytes(const pb::Problem& problem) {
-  return 4 * problem.state_size_bytes();
+  // A command's restart stays on disk.
+  if (has_command_model(problem)) return problem.model_memory_bytes();
+  constexpr int64_t kWorkerStateCount = 2;
+  const int64_t min_model_bytes = (has_proved_model(problem) ? 2 : 1) * problem.state_size_bytes();
+  return kWorkerStateCount * problem.state_size_bytes() +
+         (problem.model_memory_bytes() > 0 ? problem.model_memory_bytes() : min_model_bytes);
+}
+
+int count_solve_slots(const pb::Problem& problem, int node_slot_count, int64_t node_memory_bytes) {
+  const int slot_count = std::max(problem.slots_per_solve(), 1);
+  const int64_t required_bytes = get_required_memory_bytes(problem);
+  if (node_memory_bytes == 0 || required_bytes == 0) return slot_count;
+  // As many solves fit in the slots as in the memory, if the slots can be divided so.
+  const int64_t solve_count = std::max<int64_t>(node_memory_bytes / required_bytes, 1);
+  return std::max(slot_count, static_cast<int>(node_slot_count / solve_count));
 }
 
 bool has_cpu_class(const pb::Member& member, const pb::Problem& problem) {

@@ -21,6 +21,9 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 
 // A lower bound for any model: a correction holds three states and its output.
 int64_t get_required_memory_bytes(const pb::Problem& problem);
+// The slots that a solve occupies on a node: slots_per_solve, or more if memory is the node's
+// limit. `node_memory_bytes` is 0 if it is unknown.
+int count_solve_slots(const pb::Problem& problem, int node_slot_count, int64_t node_memory_bytes);
 // True for every node if the problem names no class.
 bool has_cpu_class(const pb::Member& member, const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model, and enough slots and memory.

@@ -59,6 +59,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   problem.set_schedule(original.schedule());
   problem.set_is_splitting_disabled(original.is_splitting_disabled());
   if (original.slots_per_solve() > 1) problem.set_slots_per_solve(original.slots_per_solve());
+  problem.set_model_memory_bytes(original.model_memory_bytes());
   *problem.mutable_scheme_options() = original.scheme_options();
   *problem.mutable_variable_tolerances() = original.variable_tolerances();
   if (original.has_output_request()) *problem.mutable_output_request() = original.output_request();

@@ -39,10 +39,10 @@ void SliceImporter::advance(bool is_acting) {
   }
   if (progressed_at_ == kDistantPast) progressed_at_ = context_.runtime.get_time();
   const int begin_index = state_.get_saved_count();
-  const int end_index =
-      std::min({begin_index + get_save_window_slice_count(state_.get_job().problem()),
-                state_.get_job().retry_source().reused_slice_count(),
-                static_cast<int>(state_.get_slices().size())});
+  const int end_index = std::min(
+      {begin_index + get_save_window_slice_count(state_.get_job().problem().state_size_bytes()),
+       state_.get_job().retry_source().reused_slice_count(),
+       static_cast<int>(state_.get_slices().size())});
   for (int index = begin_index; index < end_index; ++index) {
     if (state_.get_slices()[index].revision() == 0) advance_import(index);
   }

@@ -50,6 +50,13 @@ class Run {
     return get_owner_name(slice_index) != get_placed_name(slice_index);
   }
   double get_steps_per_slice() const;
+  // The largest that this node has seen. A command model's problem does not know it.
+  int64_t get_state_size_bytes() const {
+    return std::max(get_problem().state_size_bytes(), seen_state_size_bytes_);
+  }
+  void record_state_size(int64_t size_bytes) {
+    seen_state_size_bytes_ = std::max(seen_state_size_bytes_, size_bytes);
+  }
   // `task` did `work` fine steps in `slot_time`, summed over its slots.
   void record_task_time(const pb::Task& task, double work, Duration slot_time, bool is_split);
   // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
@@ -141,6 +148,7 @@ class Run {
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;
   bool is_duplicate_ = false;
+  int64_t seen_state_size_bytes_ = 0;
   bool has_confirmed_progress_ = false;
   Instant confirmation_requested_at_ = kDistantPast;
   Instant queried_at_ = kDistantPast;

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/large_blob.h"
+
 namespace parareal {
 namespace {
 
 // Longer than the takeovers that follow a few failures in a row.
 constexpr Intervals kMinStallTimeout{60};
+// A fifth of a link of 1 Gbit/s.
+constexpr double kMinTransferBytesPerS = 25e6;
 
 }  // namespace
 
@@ -40,7 +44,14 @@ Duration get_stall_timeout(const Runtime& runtime, const Run& run) {
   const Duration solve_time = run.get_progress().recent_solve_us() > 0
                                   ? get_recent_solve_time(run)
                                   : std::max(get_recent_solve_time(run), kUntimedDeadline / 2);
-  return std::max(runtime.get_duration(kMinStallTimeout),
+  // A slice fetches one state and saves another.
+  const int64_t size_bytes = run.get_state_size_bytes();
+  const Duration transfer_time =
+      is_large_blob(size_bytes)
+          ? limit_estimate(2e6 * static_cast<double>(size_bytes) / kMinTransferBytesPerS)
+          : Duration(0);
+  return transfer_time +
+         std::max(runtime.get_duration(kMinStallTimeout),
                   TaskDeadline(runtime, run, solve_time).get_expiry_time(kStallExpiryCount));
 }
 

@@ -30,7 +30,8 @@ bool can_preempt(const PriorityKey& waiting, const PriorityKey& running) {
          waiting.deadline_us < kChainPreemptionMargin * running.deadline_us;
 }
 
-SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count) {
+SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count,
+                           int64_t free_memory_bytes) {
   SlotActions actions;
   actions.free_slot_count = slot_count;
   std::vector<TaskSnapshot> running_tasks;
@@ -49,6 +50,10 @@ SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count) 
   std::ranges::stable_sort(waiting_tasks, {}, &TaskSnapshot::key);
 
   for (const TaskSnapshot& task : waiting_tasks) {
+    if (task.required_memory_bytes > free_memory_bytes) {
+      free_memory_bytes = 0;
+      continue;
+    }
     int available_count = actions.free_slot_count;
     size_t kept_count = running_tasks.size();
     while (available_count < task.slot_count && kept_count > 0 &&
@@ -60,6 +65,7 @@ SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count) 
       actions.suspended_ids.push_back(running_tasks.back().task_id);
     }
     actions.started_ids.push_back(task.task_id);
+    free_memory_bytes -= task.required_memory_bytes;
     actions.free_slot_count = available_count - task.slot_count;
   }
   return actions;

@@ -46,6 +46,7 @@ struct TaskSnapshot {
   PriorityKey key;
   int slot_count = 1;
   bool is_running = false;
+  int64_t required_memory_bytes = 0;  // 0 once it has started.
 };
 
 struct SlotActions {
@@ -57,7 +58,9 @@ struct SlotActions {
 bool can_preempt(const PriorityKey& waiting, const PriorityKey& running);
 
 // A task gets all of its slots or none. No later task passes one that waits for more slots, so a
-// wide task cannot starve. A task that is wider than the node is ignored.
-SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count);
+// wide task cannot starve. A task that is wider than the node is ignored. Only a task's end frees
+// memory, so tasks that need none pass one that waits for memory.
+SlotActions choose_actions(std::span<const TaskSnapshot> tasks, int slot_count,
+                           int64_t free_memory_bytes = 0);
 
 }  // namespace parareal

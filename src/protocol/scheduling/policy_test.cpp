@@ -52,6 +52,25 @@ TEST(PolicyTest, OnlyAChainSolveWithAClearlyLongerPathPreemptsWithinItsClass) {
   EXPECT_FALSE(is_preempted(TaskClass::kSolve, 1000));
 }
 
+TEST(PolicyTest, OnlyAStartedTaskPassesOneThatWaitsForMemory) {
+  std::vector tasks{make_waiting_task(1, TaskClass::kSolve, 30),
+                    make_waiting_task(2, TaskClass::kSolve, 20),
+                    make_waiting_task(3, TaskClass::kSolve, 10)};
+  tasks[0].required_memory_bytes = 100;
+  tasks[1].required_memory_bytes = 10;
+  EXPECT_THAT(choose_actions(tasks, 3, /*free_memory_bytes=*/99).started_ids, ElementsAre(3));
+  EXPECT_THAT(choose_actions(tasks, 3, /*free_memory_bytes=*/109).started_ids, ElementsAre(1, 3));
+  EXPECT_THAT(choose_actions(tasks, 3, /*free_memory_bytes=*/110).started_ids,
+              ElementsAre(1, 2, 3));
+}
+
+TEST(PolicyTest, TaskThatLacksMemoryPreemptsNothing) {
+  std::vector tasks{make_running_task(1, TaskClass::kSolve),
+                    make_waiting_task(2, TaskClass::kUrgentChain)};
+  tasks[1].required_memory_bytes = 100;
+  EXPECT_THAT(choose_actions(tasks, 1, /*free_memory_bytes=*/99).suspended_ids, IsEmpty());
+}
+
 TEST(PolicyTest, NothingPreemptsAGangMember) {
   const std::vector tasks{make_running_task(1, TaskClass::kGangMember),
                           make_waiting_task(2, TaskClass::kUrgentChain)};

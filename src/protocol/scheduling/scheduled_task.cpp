@@ -66,7 +66,7 @@ TaskClass ScheduledTask::get_class() const {
 
 int ScheduledTask::get_slot_count() const {
   if (is_member() || is_arithmetic(task)) return is_member();
-  return std::max<int>(job->problem().slots_per_solve(), 1);
+  return std::max({job->problem().slots_per_solve(), node_slot_count, 1});
 }
 
 double ScheduledTask::get_chain_cost_ratio() const {

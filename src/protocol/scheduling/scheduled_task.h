@@ -42,6 +42,7 @@ struct ScheduledTask {
   bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
   double sequential_work = 0;
+  int node_slot_count = 0;         // That of count_solve_slots, once the task is submitted.
   int earlier_solve_count = 0;     // The slice's finished fine solves, if it is on this node.
   Duration earlier_queued_time{};  // On the node from which it was stolen.
 

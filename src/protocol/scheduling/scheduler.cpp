@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "protocol/placement/placement.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -30,6 +31,9 @@ Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
 TaskId Scheduler::submit(ScheduledTask task) {
   CHECK(task.run->has_definition(), "run_id={} has a task but no definition", task.run->get_id());
   if (!task.job) task.job = task.run->get_job();
+  const NodeConfig& config = context_.runtime.get_config();
+  task.node_slot_count =
+      count_solve_slots(task.job->problem(), config.solve_slot_count, config.memory_bytes);
   task.submitted_at = context_.runtime.get_time();
   shares_.record_demand(task.job->owner());
   tasks_.emplace(++last_task_id_, std::move(task));
@@ -188,7 +192,8 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
 
 void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_better_solve) {
   const int slot_count = context_.runtime.get_config().solve_slot_count;
-  SlotActions actions = choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count);
+  SlotActions actions =
+      choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count, get_free_memory_bytes());
   if (!actions.started_ids.empty() && actions.suspended_ids.empty() &&
       actions.free_slot_count == 0) {
     const ScheduledTask& last = tasks_.at(actions.started_ids.back());
@@ -198,7 +203,23 @@ void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_be
   }
   apply_actions(actions);
   // Arithmetic runs beside the solves, in as many workers again.
-  apply_actions(choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count));
+  apply_actions(
+      choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count, get_free_memory_bytes()));
+}
+
+// A task that exceeds the node's memory runs alone, and its failure moves it.
+int64_t Scheduler::get_memory_bytes(const ScheduledTask& task) const {
+  if (task.is_member()) return 0;  // It holds a tile, and its gang cannot wait.
+  return std::min(get_required_memory_bytes(task.job->problem()),
+                  context_.runtime.get_config().memory_bytes);
+}
+
+int64_t Scheduler::get_free_memory_bytes() const {
+  int64_t free_bytes = context_.runtime.get_config().memory_bytes;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.has_started()) free_bytes -= get_memory_bytes(task);
+  }
+  return free_bytes;
 }
 
 void Scheduler::apply_actions(const SlotActions& actions) {
@@ -210,6 +231,8 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   for (const pb::Blob& output : result.outputs()) blobs_.handle_added(output.digest());
   const auto task = tasks_.find(task_id);
   if (task == tasks_.end()) return;
+  if (!result.outputs().empty())
+    task->second.run->record_state_size(result.outputs(0).size_bytes());
   if (result.failure().empty()) record_solve_time(task->second, result.work());
   task->second.earlier_active_time = task->second.get_active_time(context_.runtime.get_time());
   task->second.state = State::kQueued;
@@ -315,7 +338,8 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
                                    context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;
     snapshot.push_back({task_id, get_key(task), std::max(task.get_slot_count(), 1),
-                        task.state == State::kRunning});
+                        task.state == State::kRunning,
+                        task.has_started() ? 0 : get_memory_bytes(task)});
   }
   return snapshot;
 }

@@ -79,6 +79,9 @@ class Scheduler {
   void promote_repair();
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
+  int64_t get_memory_bytes(const ScheduledTask& task) const;
+  // A suspended task keeps its memory.
+  int64_t get_free_memory_bytes() const;
   void apply_actions(const SlotActions& actions);
   void vacate_slots(TaskId task_id);
   void occupy_slots(TaskId task_id);

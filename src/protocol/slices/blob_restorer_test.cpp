@@ -38,6 +38,35 @@ TEST_F(BlobRestorerTest, FullNodeRefusesOnlyABlobThatItIsNotReceiving) {
   EXPECT_FALSE(lacks_space_by_content.contains("incoming"));
 }
 
+TEST_F(BlobRestorerTest, CallerOfALargeCopyWaitsWhileItsTransferOrItsFsyncIsInProgress) {
+  const Digest digest = compute_digest(std::string_view("large"));
+  test.environment.incoming_digest = test.environment.progressing_digest = digest;
+  pb::Envelope message = make_envelope("0123456789abcdef");
+  message.mutable_copy_request()->set_digest(digest);
+  message.mutable_copy_request()->set_size_bytes(int64_t{4} << 30);
+  message.mutable_copy_request()->set_accepts_progress(true);
+  message.mutable_copy_request()->add_source_names("node1");
+  // Returns how many of the calls were told to wait.
+  const auto count_progress_replies = [&](int call_count) {
+    const auto reply_count = std::make_shared<int>();
+    for (int index = 0; index < call_count; ++index) {
+      context.runtime.process_event([&] {
+        context.messenger.call("node0", message, [reply_count](const pb::Envelope* reply) {
+          *reply_count += reply && reply->copy_result().is_in_progress();
+        });
+      });
+      test.advance_time({2});
+      context.runtime.process_event([&] { restorer.handle_tick(); });
+    }
+    return *reply_count;
+  };
+  EXPECT_EQ(count_progress_replies(100), 100);
+  test.environment.progressing_digest.clear();
+  context.runtime.process_event([&] { blobs.handle_added(digest); });
+  EXPECT_EQ(count_progress_replies(10), 10);
+  EXPECT_LT(count_progress_replies(30), 30);  // The fsync never ends.
+}
+
 TEST_F(BlobRestorerTest, RepeatedRequestsForABlobThatNeverArrivesKeepFewHandlers) {
   pb::CopyRequest request;
   request.set_digest(compute_digest(std::string_view("input")));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/large_blob.h"
+
 namespace parareal {
 namespace {
 
@@ -15,7 +17,9 @@ constexpr Intervals kProgressReplyDelay{kCallTimeout.count / 2};
 
 void CopyQueue::add_request(const pb::Envelope& message) {
   const pb::CopyRequest& request = message.copy_request();
-  if (!request.accepts_progress() || blobs_.contains(request.digest())) return handler_(message);
+  if (!request.accepts_progress() ||
+      (blobs_.contains(request.digest()) && !is_large_blob(request.size_bytes())))
+    return handler_(message);
   auto transfer = std::ranges::find(transfers_, request.digest(), &Transfer::digest);
   if (transfer == transfers_.end())
     transfer = transfers_.insert(transfer, {request.digest(), request.size_bytes()});
@@ -36,10 +40,17 @@ void CopyQueue::serve_requests() {
     if (!transfer.started_at && (is_present || active_count < max_count)) {
       transfer.started_at = runtime.get_time();
     }
+    if (transfer.started_at && runtime.get_environment().is_receiving_blob(transfer.digest))
+      transfer.started_at = runtime.get_time();
+    // The fsync and verification of a large blob can outlast a call too.
+    const bool is_complete =
+        is_present && (!is_large_blob(transfer.size_bytes) ||
+                       (blobs_.is_durable(transfer.digest) &&
+                        std::ranges::all_of(transfer.requests, &Request::is_served)));
     const bool is_pending =
-        !is_present &&
+        !is_complete &&
         !(transfer.started_at && runtime.has_elapsed(*transfer.started_at, kCopyTransferTimeout));
-    if (transfer.started_at && is_pending) {
+    if (transfer.started_at && is_pending && !is_present) {
       active_bytes += transfer.size_bytes;
       ++active_count;
       blobs_.watch(transfer.digest, serve_call_);
@@ -52,7 +63,7 @@ void CopyQueue::serve_requests() {
       if (is_pending) context_.messenger.reply(Caller(request.message), std::move(reply));
       return true;
     });
-    return is_present;
+    return is_complete;
   });
 }
 

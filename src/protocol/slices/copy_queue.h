@@ -1,5 +1,6 @@
-// Bounds the blobs that a storage node fetches from compute nodes at once. A waiting caller is told
-// so, since it would take a timeout for a fault, and add to the load by asking other nodes too.
+// Bounds the large blobs, and those of compute nodes, that a storage node fetches at once. A
+// waiting caller is told so, since it would take a timeout for a fault, and add to the load by
+// asking other nodes too.
 #pragma once
 
 #include <functional>
@@ -11,6 +12,7 @@
 namespace parareal {
 
 // A slower transfer no longer counts as active. It gets other sources, and its callers time out.
+// For a large blob, this is the time since its last progress.
 inline constexpr Intervals kCopyTransferTimeout{60};
 
 class CopyQueue {
@@ -33,9 +35,9 @@ class CopyQueue {
   struct Transfer {
     Digest digest;
     int64_t size_bytes;
-    Instant requested_at{};  // Last.
-    std::optional<Instant> started_at{};
-    std::vector<Request> requests{};  // Those without a reply.
+    Instant requested_at{};               // Last.
+    std::optional<Instant> started_at{};  // Or the time of its last progress.
+    std::vector<Request> requests{};      // Those without a reply.
   };
 
   NodeContext& context_;

@@ -110,8 +110,8 @@ void Slice::handle_tick() {
   if (context_.work_deadline && !has_handed_over()) handover_.send_blobs(list_handover_blobs());
   const bool awaits_progress = computation_->get_output().certificate || is_beyond_backlog();
   // A long backlog must not flood the holders that it waits for.
-  const double window_count =
-      1.0 * count_unsaved_predecessors() / get_save_window_slice_count(run_->get_problem());
+  const double window_count = 1.0 * count_unsaved_predecessors() /
+                              get_save_window_slice_count(run_->get_state_size_bytes());
   run_->poll_progress(!awaits_progress    ? kPollPeriod
                       : window_count >= 1 ? Intervals{std::floor(window_count)}
                                           : kAcceptedPollPeriod);
@@ -288,7 +288,7 @@ int Slice::count_unsaved_predecessors() const {
 }
 
 bool Slice::is_beyond_backlog() const {
-  return count_unsaved_predecessors() >= get_backlog_slice_count(run_->get_problem());
+  return count_unsaved_predecessors() >= get_backlog_slice_count(run_->get_state_size_bytes());
 }
 
 void Slice::detect_stall() {
@@ -389,7 +389,7 @@ void Slice::save() {
     has_blobs &= computation_->require_blob(get_blob(*accepted_slice_, role).digest());
   }
   if (!has_blobs ||
-      count_unsaved_predecessors() >= get_save_window_slice_count(run_->get_problem()))
+      count_unsaved_predecessors() >= get_save_window_slice_count(run_->get_state_size_bytes()))
     return;
   if (!replicator_) {
     // With an older log, a restarted node would solve the saved slice again.

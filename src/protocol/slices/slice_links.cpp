@@ -28,7 +28,10 @@ bool LinkPeer::follow_owner(NodeContext& context, Run& run, int slice_index) {
 
 void PredecessorLink::handle_push(const pb::SlicePush& push) {
   size_t index = push.first_index();
-  for (const pb::SliceMessage& message : push.messages()) log_.add_input(index++, message);
+  for (const pb::SliceMessage& message : push.messages()) {
+    log_.add_input(index++, message);
+    for (const pb::Blob& blob : message.blobs()) run_.record_state_size(blob.size_bytes());
+  }
   for (int state_index = 0; const pb::SliceMessage& state : push.segment_states())
     log_.add_segment_state(state_index++, state);
   for (const pb::TaskRecord& record : push.results()) log_.add_predecessor_result(record);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/large_blob.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/thinning.h"
 
@@ -219,6 +220,7 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
     request.add_source_names(context_.runtime.get_name());
     request.set_accepts_progress(is_compute_node(membership.get_self()));
   }
+  if (is_large_blob(request.size_bytes())) request.set_accepts_progress(true);
   // Each candidate gets twice as many attempts as the one before, so that a slow transfer
   // finishes somewhere, and a broken node is passed over.
   const bool has_source = is_first_save || has_live_copy(membership, copies);

@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include "common/large_blob.h"
+#include "common/resident_pages.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/state_variables.h"
@@ -29,7 +31,13 @@ constexpr std::array<double (*)(double), 3> kFallbackSigns = {
     [](double value) { return value == 0 ? 0 : std::copysign(1.0, -value); }};
 
 double compute_norm(const pb::Problem& problem, std::span<const double> state) {
-  return compute_weighted_distance(problem, state, State(state.size()));
+  double norm = 0;
+  for (const VariableSpan& variable : list_variable_spans(problem, std::ssize(state))) {
+    const double magnitude = compute_max_magnitude(variable.select_values(state));
+    if (std::isnan(magnitude)) return magnitude;
+    norm = std::max(norm, magnitude / variable.scale);
+  }
+  return norm;
 }
 
 double choose_perturbation_size(const pb::Problem& problem, double magnitude) {
@@ -55,18 +63,19 @@ std::optional<int> choose_screening_solver(ModelInstance& model, StepRange steps
 }
 
 Result<State> solve_coarse(ModelInstance& model, int solver_index, StepRange steps,
-                           std::span<const double> start_state, double& total_work) {
+                           Result<State> state, double& total_work) {
   const bool is_reduced = model.get_reduced_value_count(solver_index) > 0;
-  Result<State> state = is_reduced ? model.restrict_state(solver_index, start_state)
-                                   : State(start_state.begin(), start_state.end());
+  if (is_reduced) state = model.restrict_state(solver_index, *state);
   RETURN_IF_ERROR(state);
   const Result<double> work =
       model.advance_coarse(solver_index, *state, steps.first_step_index, steps.step_count);
   RETURN_IF_ERROR(work);
   total_work += *work;
-  return is_reduced ? model.prolong_state(solver_index, *state) : state;
+  if (is_reduced) return model.prolong_state(solver_index, *state);
+  return state;
 }
 
+// Holds two large states at a time: a perturbed one and its reference.
 class GrowthProbe {
  public:
   GrowthProbe(ModelInstance& model, const pb::Problem& problem, int slice_index,
@@ -83,76 +92,114 @@ class GrowthProbe {
         size_(choose_perturbation_size(problem, magnitude_)) {}
 
   GrowthProbeResult run_perturbations() {
-    const size_t count = start_state_.size();
-    std::mt19937_64 engine(slice_index_);
-    State scales;
-    for (const VariableSpan& variable : list_variable_spans(problem_, std::ssize(start_state_))) {
-      scales.insert(scales.end(), variable.value_count, variable.scale);
-    }
-    State signs = scales, impulse(count);
-    for (double& sign : signs) sign *= engine() % 2 == 0 ? 1 : -1;
-    impulse[engine() % count] = -1;
-    try_perturbation(pb::PERTURBATION_LAST_BIT, signs, 0x1p-52 * magnitude_);
+    try_perturbation(pb::PERTURBATION_LAST_BIT, 0x1p-52 * magnitude_);
     result_.max_growth = 0;  // Rounding dominates that solve.
-    try_perturbation(pb::PERTURBATION_UNIFORM, scales, size_);
-    try_perturbation(pb::PERTURBATION_SINGLE_VALUE, impulse, size_);
+    try_perturbation(pb::PERTURBATION_UNIFORM, size_);
+    try_perturbation(pb::PERTURBATION_SINGLE_VALUE, size_);
     // The evolved difference approaches the fastest-growing direction.
-    const State evolved = try_perturbation(pb::PERTURBATION_RANDOM, signs, size_);
-    try_perturbation(pb::PERTURBATION_EVOLVED, evolved, size_);
+    evolved_direction_ = try_perturbation(pb::PERTURBATION_RANDOM, size_);
+    try_perturbation(pb::PERTURBATION_EVOLVED, size_);
     return result_;
   }
 
  private:
+  State make_direction(pb::Perturbation perturbation) {
+    if (perturbation == pb::PERTURBATION_EVOLVED) return take_evolved_direction();
+    const size_t count = start_state_.size();
+    std::mt19937_64 engine(slice_index_);
+    State direction(count);
+    if (perturbation == pb::PERTURBATION_SINGLE_VALUE) {
+      engine.discard(count);
+      direction[engine() % count] = -1;
+      return direction;
+    }
+    auto value = direction.begin();
+    for (const VariableSpan& variable : list_variable_spans(problem_, std::ssize(direction)))
+      value = std::fill_n(value, variable.value_count, variable.scale);
+    if (perturbation == pb::PERTURBATION_UNIFORM) return direction;
+    for (double& sign : direction) sign *= engine() % 2 == 0 ? 1 : -1;
+    return direction;
+  }
+
+  // A large direction is not kept for the fallbacks, but solved again without counting.
+  State take_evolved_direction() {
+    if (!is_state_large_) return evolved_direction_;
+    if (!evolved_direction_.empty()) return std::exchange(evolved_direction_, {});
+    const GrowthProbeResult result = result_;
+    State direction = try_perturbation(pb::PERTURBATION_RANDOM, size_);
+    result_ = result;
+    return direction;
+  }
+
   // A model may reject a perturbed state, such as one with a negative mass. The perturbation is
   // then repeated with all signs positive, all negative, and all toward zero. Returns as
   // solve_perturbed, or zeros if the model rejects each of them.
-  State try_perturbation(pb::Perturbation perturbation, const State& direction, double size) {
-    Result<State> difference = solve_perturbed(perturbation, direction, size);
+  State try_perturbation(pb::Perturbation perturbation, double size) {
+    Result<State> difference = solve_perturbed(perturbation, make_direction(perturbation), size);
     record_model_error(result_, difference);
     for (const auto get_sign : kFallbackSigns) {
       if (difference) break;
-      State fallback(direction.size());
-      for (size_t index = 0; index < direction.size(); ++index) {
-        fallback[index] = std::abs(direction[index]) * get_sign(start_state_[index]);
-      }
-      if (fallback != direction) difference = solve_perturbed(perturbation, fallback, size);
+      State direction = make_direction(perturbation);
+      bool has_changed = false;
+      visit_value_ranges(direction.size(), [&](size_t first_index, size_t count) {
+        for (size_t index = first_index; index < first_index + count; ++index) {
+          const double value = std::abs(direction[index]) * get_sign(start_state_[index]);
+          has_changed |= std::exchange(direction[index], value) != value;
+        }
+      });
+      if (has_changed) difference = solve_perturbed(perturbation, std::move(direction), size);
     }
-    return difference ? *std::move(difference) : State(direction.size());
+    return difference ? *std::move(difference) : State(start_state_.size());
   }
 
-  // Adds `direction`, scaled to the norm `size`. Returns the difference after the last step.
-  Result<State> solve_perturbed(pb::Perturbation perturbation, const State& direction,
-                                double size) {
-    const double norm = compute_norm(problem_, direction);
-    if (norm == 0) return direction;
-    State state(start_state_.begin(), start_state_.end());
-    for (size_t index = 0; index < direction.size(); ++index) {
-      state[index] += size * (direction[index] / norm);
-    }
+  // Adds the direction in `state`, scaled to the norm `size`, to the start state. Returns the
+  // difference after the last step.
+  Result<State> solve_perturbed(pb::Perturbation perturbation, State state, double size) {
+    const double norm = compute_norm(problem_, state);
+    if (norm == 0) return state;
+    visit_value_ranges(state.size(), [&](size_t first_index, size_t count) {
+      for (size_t index = first_index; index < first_index + count; ++index)
+        state[index] = start_state_[index] + size * (state[index] / norm);
+    });
     clamp_state(state, model_.get_value_range());
     const double start_distance = compute_weighted_distance(problem_, state, start_state_);
     if (start_distance == 0) return State(state.size());
     const size_t part_count = std::ranges::count(long_perturbations_, perturbation) > 0
                                   ? parts_.size()
                                   : std::min(kShortPartCount, parts_.size());
+    State large_reference = is_state_large_ ? copy_to_vector(start_state_) : State();
+    const auto get_reference = [&](size_t part_index) -> const State& {
+      return is_state_large_ ? large_reference : references_[part_index];
+    };
     for (size_t index = 0; index < part_count; ++index) {
-      RETURN_IF_ERROR(extend_references(index + 1));
+      RETURN_IF_ERROR(is_state_large_ ? advance_large_reference(large_reference, index)
+                                      : extend_references(index + 1));
       RETURN_IF_ERROR(advance_state(state, parts_[index]));
       record_distance(perturbation, start_distance,
-                      compute_weighted_distance(problem_, state, references_[index]),
+                      compute_weighted_distance(problem_, state, get_reference(index)),
                       parts_[index]);
     }
-    std::ranges::transform(state, references_[part_count - 1], state.begin(), std::minus<>());
+    std::ranges::transform(state, get_reference(part_count - 1), state.begin(), std::minus<>());
     return state;
   }
 
   Result<void> extend_references(size_t part_count) {
     while (references_.size() < part_count) {
-      State state = references_.empty() ? State(start_state_.begin(), start_state_.end())
-                                        : references_.back();
+      State state = copy_to_vector(references_.empty() ? start_state_ : references_.back());
       RETURN_IF_ERROR(advance_state(state, parts_[references_.size()]));
       references_.push_back(std::move(state));
     }
+    return {};
+  }
+
+  // A repeated part, of the slice's first three steps in a run, is not counted: the result must be
+  // that of extend_references, with which earlier releases have logged it.
+  Result<void> advance_large_reference(State& reference, size_t part_index) {
+    const StepRange steps = parts_[part_index];
+    if (part_index < counted_part_count_)
+      return model_.advance_fine_checked(reference, steps.first_step_index, steps.step_count);
+    RETURN_IF_ERROR(advance_state(reference, steps));
+    ++counted_part_count_;
     return {};
   }
 
@@ -184,7 +231,10 @@ class GrowthProbe {
   std::vector<StepRange> parts_;
   double magnitude_;
   double size_;
-  std::vector<State> references_;  // The unperturbed state after each part.
+  const bool is_state_large_ = is_large_blob(std::ssize(std::as_bytes(start_state_)));
+  std::vector<State> references_;  // The unperturbed state after each part, unless it is large.
+  size_t counted_part_count_ = 0;  // Of a large reference.
+  State evolved_direction_;
   GrowthProbeResult result_;
 };
 
@@ -205,7 +255,7 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
   if (!solver_index) return result;
   const double size = choose_perturbation_size(problem, compute_norm(problem, start_state));
   std::mt19937_64 engine(slice_index);
-  State state(start_state.begin(), start_state.end());
+  State state = copy_to_vector(start_state);
   auto value = state.begin();
   // The sum of a uniform and a random perturbation.
   for (const VariableSpan& variable : list_variable_spans(problem, std::ssize(state))) {
@@ -213,17 +263,17 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
       *value++ += size * variable.scale * (engine() % 2 == 0 ? 1 : 0.5);
   }
   clamp_state(state, model.get_value_range());
+  const double jump = compute_jump(compute_weighted_distance(problem, state, start_state));
   const Result<State> reference =
-      solve_coarse(model, *solver_index, steps, start_state, result.work);
+      solve_coarse(model, *solver_index, steps, copy_to_vector(start_state), result.work);
   record_model_error(result, reference);
   if (!reference) return result;
-  const Result<State> output = solve_coarse(model, *solver_index, steps, state, result.work);
+  const Result<State> output =
+      solve_coarse(model, *solver_index, steps, std::move(state), result.work);
   record_model_error(result, output);
-  if (output &&
-      contradicts_growth_bound(
-          get_growth_bound(problem, slice_index),
-          compute_jump(compute_weighted_distance(problem, state, start_state)),
-          compute_weighted_distance(problem, *output, *reference) / kSuspiciousGrowthFactor)) {
+  if (output && contradicts_growth_bound(get_growth_bound(problem, slice_index), jump,
+                                         compute_weighted_distance(problem, *output, *reference) /
+                                             kSuspiciousGrowthFactor)) {
     result.violation = "the coarse solver magnifies a perturbation";
   }
   return result;

@@ -55,6 +55,11 @@ int64_t InputStore::read_input(const std::string& name, double* values) {
   return value_count;
 }
 
+void InputStore::copy_input(const std::string& name, std::span<double> values) {
+  const std::lock_guard lock(mutex_);
+  record_status(reader_(entries_.at(name).input_index, values));
+}
+
 bool InputStore::check_whole_read(const std::string& name) {
   const std::lock_guard lock(mutex_);
   if (!entries_.contains(name) || !entries_.at(name).series) return true;

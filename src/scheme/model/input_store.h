@@ -42,6 +42,8 @@ class InputStore {
   // is null. Ends the process if the reader fails, as a mapping of a damaged file would: a solver
   // has no values to continue with, and the node verifies the inputs of every worker that fails.
   int64_t read_input(const std::string& name, double* values);
+  // Copies an input that exists and is no series. Records the reader's error.
+  void copy_input(const std::string& name, std::span<double> values);
   // Returns false, and records an error, if `name` is a series.
   bool check_whole_read(const std::string& name);
   // Empty if the input is absent.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "common/large_blob.h"
 #include "common/limits.h"
 
 namespace parareal {
@@ -20,6 +21,83 @@ void append_values(std::span<const double> values, std::vector<std::vector<doubl
   }
 }
 
+// The concatenation of a description's arrays.
+class FieldValues {
+ public:
+  static Result<FieldValues> open(const pb::ModelDescription& description,
+                                  const ArrayOpener& open_array) {
+    FieldValues values;
+    for (const pb::Blob& blob : description.field_values()) {
+      Result<ValueReader> reader = open_array(blob);
+      RETURN_IF_ERROR(reader);
+      values.arrays_.push_back({blob.size_bytes() / int64_t{sizeof(double)}, *std::move(reader)});
+      values.value_count_ += values.arrays_.back().value_count;
+    }
+    return values;
+  }
+
+  int64_t get_value_count() const { return value_count_; }
+
+  Result<void> read_values(int64_t first_index, std::span<double> values) const {
+    for (const Array& array : arrays_) {
+      if (first_index < array.value_count && !values.empty()) {
+        const std::span part =
+            values.first(std::min(std::ssize(values), array.value_count - first_index));
+        RETURN_IF_ERROR(array.read_values(first_index, part));
+        values = values.subspan(part.size());
+      }
+      first_index = std::max<int64_t>(first_index - array.value_count, 0);
+    }
+    return {};
+  }
+
+ private:
+  struct Array {
+    int64_t value_count;
+    ValueReader read_values;
+  };
+
+  std::vector<Array> arrays_;
+  int64_t value_count_ = 0;
+};
+
+Result<ModelDescription> decode_fields(const pb::ModelDescription& description,
+                                       const ArrayOpener& open_array, bool defers_large_fields) {
+  const Result<FieldValues> source = FieldValues::open(description, open_array);
+  RETURN_IF_ERROR(source);
+  ModelDescription model{description.step_duration_s(),
+                         {description.minimum_value(), description.maximum_value()}};
+  int64_t offset = 0;
+  for (const pb::ModelDescription::Field& entry : description.fields()) {
+    if (entry.value_count() < 0 || entry.value_count() > source->get_value_count() - offset) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the stored field {} has value_count={}; expected 0 to {}", entry.name(),
+                        entry.value_count(), source->get_value_count() - offset);
+    }
+    model.fields.push_back({static_cast<PararealFieldRole>(entry.role()),
+                            entry.name(),
+                            entry.units(),
+                            entry.standard_name(),
+                            {entry.dimension_names().begin(), entry.dimension_names().end()},
+                            {entry.shape().begin(), entry.shape().end()},
+                            {},
+                            entry.variable_name()});
+    ModelField& field = model.fields.back();
+    if (defers_large_fields && is_large_blob(entry.value_count() * int64_t{sizeof(double)}) &&
+        (field.role == PARAREAL_FIELD_MASK || field.role == PARAREAL_FIELD_INTEGRAL)) {
+      field.read_values = [source = *source, offset](int64_t first_index,
+                                                     std::span<double> values) {
+        return source.read_values(offset + first_index, values);
+      };
+    } else {
+      field.values.resize(entry.value_count());
+      RETURN_IF_ERROR(source->read_values(offset, field.values));
+    }
+    offset += entry.value_count();
+  }
+  return model;
+}
+
 }  // namespace
 
 Result<ModelDescription> read_model_description(ModelInstance& model, bool includes_initial_state) {
@@ -35,13 +113,13 @@ Result<ModelDescription> read_model_description(ModelInstance& model, bool inclu
   return description;
 }
 
-EncodedModelDescription encode_model_description(const ModelDescription& model) {
+EncodedModelDescription encode_model_description(ModelDescription model) {
   EncodedModelDescription encoded;
   pb::ModelDescription& description = encoded.description;
   description.set_step_duration_s(model.step_duration_s);
   description.set_minimum_value(model.value_range.minimum);
   description.set_maximum_value(model.value_range.maximum);
-  for (const ModelField& field : model.fields) {
+  for (ModelField& field : model.fields) {
     pb::ModelDescription::Field& entry = *description.add_fields();
     entry.set_role(field.role);
     entry.set_name(field.name);
@@ -52,7 +130,7 @@ EncodedModelDescription encode_model_description(const ModelDescription& model) 
     entry.mutable_shape()->Assign(field.shape.begin(), field.shape.end());
     entry.set_variable_name(field.variable_name);
     entry.set_value_count(std::ssize(field.values));
-    append_values(field.values, encoded.arrays);
+    append_values(std::exchange(field.values, {}), encoded.arrays);
   }
   for (const std::vector<double>& values : encoded.arrays) {
     pb::Blob& blob = *description.add_field_values();
@@ -65,37 +143,28 @@ EncodedModelDescription encode_model_description(const ModelDescription& model) 
 Result<ModelDescription> decode_model_description(const pb::ModelDescription& description,
                                                   const ArrayReader& read_array,
                                                   bool includes_initial_state) {
-  std::vector<double> all_values;
-  for (const pb::Blob& blob : description.field_values()) {
-    const Result<std::vector<double>> values = read_array(blob);
-    RETURN_IF_ERROR(values);
-    all_values.insert(all_values.end(), values->begin(), values->end());
-  }
-  ModelDescription model{description.step_duration_s(),
-                         {description.minimum_value(), description.maximum_value()}};
-  std::span<const double> unread_values = all_values;
-  for (const pb::ModelDescription::Field& entry : description.fields()) {
-    if (entry.value_count() < 0 || entry.value_count() > std::ssize(unread_values)) {
-      return make_error(ErrorCode::kDataLoss,
-                        "the stored field {} has value_count={}; expected 0 to {}", entry.name(),
-                        entry.value_count(), unread_values.size());
-    }
-    const auto values = unread_values.first(entry.value_count());
-    unread_values = unread_values.subspan(values.size());
-    model.fields.push_back({static_cast<PararealFieldRole>(entry.role()),
-                            entry.name(),
-                            entry.units(),
-                            entry.standard_name(),
-                            {entry.dimension_names().begin(), entry.dimension_names().end()},
-                            {entry.shape().begin(), entry.shape().end()},
-                            {values.begin(), values.end()},
-                            entry.variable_name()});
-  }
+  const auto open_array = [&](const pb::Blob& blob) -> Result<ValueReader> {
+    Result<std::vector<double>> array = read_array(blob);
+    RETURN_IF_ERROR(array);
+    return ValueReader([array = std::make_shared<std::vector<double>>(*std::move(array))](
+                           int64_t first_index, std::span<double> values) {
+      std::copy_n(array->data() + first_index, values.size(), values.data());
+      return Result<void>();
+    });
+  };
+  Result<ModelDescription> model =
+      decode_fields(description, open_array, /*defers_large_fields=*/false);
+  RETURN_IF_ERROR(model);
   if (!includes_initial_state || !description.has_initial_state()) return model;
   Result<std::vector<double>> state = read_array(description.initial_state());
   RETURN_IF_ERROR(state);
-  model.initial_state = *std::move(state);
+  model->initial_state = *std::move(state);
   return model;
+}
+
+Result<ModelDescription> open_model_description(const pb::ModelDescription& description,
+                                                const ArrayOpener& open_array) {
+  return decode_fields(description, open_array, /*defers_large_fields=*/true);
 }
 
 }  // namespace parareal

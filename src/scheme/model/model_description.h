@@ -24,12 +24,17 @@ using ArrayReader = std::function<Result<std::vector<double>>(const pb::Blob&)>;
 
 Result<ModelDescription> read_model_description(ModelInstance& model, bool includes_initial_state);
 
-EncodedModelDescription encode_model_description(const ModelDescription& model);
+EncodedModelDescription encode_model_description(ModelDescription model);
 
 // `includes_initial_state` has no effect if `description` has none. Fails with kDataLoss if the
 // fields and their values do not match.
 Result<ModelDescription> decode_model_description(const pb::ModelDescription& description,
                                                   const ArrayReader& read_array,
                                                   bool includes_initial_state);
+
+// As decode_model_description, without the initial state. It reads no large mask or integral.
+using ArrayOpener = std::function<Result<ValueReader>(const pb::Blob&)>;
+Result<ModelDescription> open_model_description(const pb::ModelDescription& description,
+                                                const ArrayOpener& open_array);
 
 }  // namespace parareal

@@ -20,7 +20,7 @@
 namespace parareal {
 namespace {
 
-constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
+constexpr int64_t kMaxValueCount = kMaxStateArraySizeBytes / sizeof(double);
 
 // What PararealConfig::host points to during `create`.
 struct ConfigHost {
@@ -326,8 +326,11 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel
   RETURN_IF_ERROR(instance->validate_info());
   RETURN_IF_ERROR(instance->validate_tiling());
   RETURN_IF_ERROR(resolve_slots_per_solve(problem, instance->info_));
-  if (const PararealArray* state = config.get_input(&config, kInitialStateInputName)) {
-    RETURN_IF_ERROR(instance->set_initial_state(*state));
+  if (const auto state = host.inputs.find(kInitialStateInputName); state != host.inputs.end()) {
+    host.read_input_names.insert(state->first);
+    if (!instance->input_store_.check_whole_read(state->first))
+      RETURN_IF_ERROR(instance->input_store_.finish_call());
+    RETURN_IF_ERROR(instance->accept_initial_state(state->second));
   }
   Result<std::set<std::string>> unread_keys = find_unread_keys(host, optional_keys);
   RETURN_IF_ERROR(unread_keys);
@@ -339,8 +342,9 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel
 Result<void> ModelInstance::validate_info() const {
   if (info_.value_count < 1 || info_.value_count > kMaxValueCount) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "model {} has value_count={}; expected 1 to {} (a state of at most {} MiB)",
-                      model_.name, info_.value_count, kMaxValueCount, kMaxBlobSizeBytes >> 20);
+                      "model {} has value_count={}; expected 1 to {} (a state of at most {} GiB)",
+                      model_.name, info_.value_count, kMaxValueCount,
+                      kMaxStateArraySizeBytes >> 30);
   }
   if (!(info_.minimum_value <= info_.maximum_value)) {
     return make_error(ErrorCode::kModelFailure,
@@ -425,13 +429,13 @@ Result<void> ModelInstance::validate_tiling() const {
   return {};
 }
 
-Result<void> ModelInstance::set_initial_state(const PararealArray& state) {
+Result<void> ModelInstance::accept_initial_state(const PararealArray& state) {
   const int64_t value_count = multiply_extents(std::span(state.shape, state.rank));
   if (value_count != info_.value_count) {
     return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} has {} values; expected {}",
                       kInitialStateInputName, value_count, info_.value_count);
   }
-  initial_state_.assign(state.values, state.values + value_count);
+  has_initial_state_input_ = true;
   return {};
 }
 
@@ -499,9 +503,9 @@ Result<std::vector<ModelField>> ModelInstance::describe_fields() {
 
 Result<void> ModelInstance::write_initial_state(std::span<double> state) {
   CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
-  if (!initial_state_.empty()) {
-    std::ranges::copy(initial_state_, state.begin());
-    return {};
+  if (has_initial_state_input_) {
+    input_store_.copy_input(kInitialStateInputName, state);
+    return check_status(0, "write_initial_state");
   }
   input_store_.start_solve();
   return check_status(model_.write_initial_state(instance_, state.data()), "write_initial_state",

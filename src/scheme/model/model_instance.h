@@ -118,7 +118,7 @@ class ModelInstance {
   ModelInstance(const PararealModel& model, const pb::Problem& problem);
   Result<void> validate_info() const;
   Result<void> validate_tiling() const;
-  Result<void> set_initial_state(const PararealArray& state);
+  Result<void> accept_initial_state(const PararealArray& state);
   Result<void> check_status(int32_t status, std::string_view function_name,
                             std::span<const double> output = {});
   // Returns `error`.
@@ -131,7 +131,7 @@ class ModelInstance {
   InputStore input_store_;
   std::set<std::string> unread_keys_;
   PararealModelInfo info_{};
-  std::vector<double> initial_state_;  // Empty unless an input gives it.
+  bool has_initial_state_input_ = false;
   std::function<void()> solver_check_ = [] {};
   std::unique_ptr<ProxyInstance> proxy_instance_;  // Null if the model runs in this process.
   std::optional<Error> fault_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "common/resident_pages.h"
 #include "scheme/model/growth_probe.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
@@ -19,8 +20,6 @@ constexpr double kAlgebraPassWork = PARAREAL_ALGEBRA_PASS_WORK;
 using State = std::vector<double>;
 
 enum class Size { kFull, kReduced };
-
-State copy_state(std::span<const double> values) { return {values.begin(), values.end()}; }
 
 class TaskExecution {
  public:
@@ -87,7 +86,7 @@ class TaskExecution {
     RETURN_IF_ERROR(check_full_inputs(1));
     RETURN_IF_ERROR(check_start_state(model_, inputs_[0]));
     const StepRange steps = get_step_range(problem_, task_.slice_index());
-    State state = copy_state(inputs_[0]);
+    State state = copy_to_vector(inputs_[0]);
     add_work(static_cast<double>(steps.step_count));
     Result<State> diagnostics =
         advance_and_sample(problem_, task_.slice_index(), state, advance_fine_);
@@ -101,7 +100,7 @@ class TaskExecution {
     RETURN_IF_ERROR(check_full_inputs(1));
     RETURN_IF_ERROR(check_solver_index());
     const bool is_reduced = get_reduced_count() > 0;
-    Result<State> state = is_reduced ? restrict_state(inputs_[0]) : copy_state(inputs_[0]);
+    Result<State> state = is_reduced ? restrict_state(inputs_[0]) : copy_to_vector(inputs_[0]);
     RETURN_IF_ERROR(state);
     RETURN_IF_ERROR(advance_coarse(*state));
     if (is_reduced) {
@@ -121,7 +120,7 @@ class TaskExecution {
   Result<void> apply_correction() {
     RETURN_IF_ERROR(check_full_inputs(3));
     add_work(2 * kAlgebraPassWork);  // A difference and a sum.
-    State state = copy_state(inputs_[0]);
+    State state = copy_to_vector(inputs_[0]);
     add_difference(state, inputs_[1], inputs_[2]);
     return add_estimate(std::move(state), "the corrected state");
   }
@@ -135,7 +134,7 @@ class TaskExecution {
 
   Result<void> advance_reduced_state() {
     RETURN_IF_ERROR(check_reduced_inputs({Size::kReduced, Size::kReduced}, 0));
-    State state = inputs_.empty() ? State(get_reduced_count()) : copy_state(inputs_[0]);
+    State state = inputs_.empty() ? State(get_reduced_count()) : copy_to_vector(inputs_[0]);
     RETURN_IF_ERROR(advance_coarse(state));
     if (inputs_.size() == 2) combine_states(state, inputs_[1], std::plus<>());
     return add_output(std::move(state), "the output of advance_coarse");
@@ -155,7 +154,7 @@ class TaskExecution {
   Result<void> lift_reduced_state() {
     RETURN_IF_ERROR(check_reduced_inputs({Size::kReduced, Size::kFull}, 1));
     const bool has_estimate = inputs_.size() == 2;
-    State difference = copy_state(inputs_[0]);
+    State difference = copy_to_vector(inputs_[0]);
     if (has_estimate) {
       const Result<State> restricted = restrict_state(inputs_[1]);
       RETURN_IF_ERROR(restricted);
@@ -187,7 +186,7 @@ class TaskExecution {
     const StepRange steps = get_step_range(problem_, task_.slice_index());
     const int64_t step_count =
         steps.step_count - std::clamp<int64_t>(task_.omitted_step_count(), 0, steps.step_count - 1);
-    State state = copy_state(inputs_[0]);
+    State state = copy_to_vector(inputs_[0]);
     add_work(static_cast<double>(step_count));
     RETURN_IF_ERROR(advance_fine_(state, steps.first_step_index, step_count));
     output_.result.set_sample_digest(describe_blob(state).digest());
@@ -197,7 +196,10 @@ class TaskExecution {
   void combine_states(State& state, std::span<const double> operand, auto operation) {
     add_work(kAlgebraPassWork * static_cast<double>(state.size()) /
              static_cast<double>(get_value_count()));
-    std::ranges::transform(state, operand, state.begin(), operation);
+    visit_value_ranges(state.size(), [&](size_t first_index, size_t count) {
+      const std::span range = std::span(state).subspan(first_index, count);
+      std::ranges::transform(range, operand.subspan(first_index, count), range.begin(), operation);
+    });
   }
 
   Result<State> restrict_state(std::span<const double> state) {

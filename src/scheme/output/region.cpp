@@ -185,6 +185,20 @@ void append_segments(const pb::OutputBox& box, int axis, int64_t outer_index,
   append_values(row_offset, box.extents(axis) - leading_count, segments);
 }
 
+// Replaces the field's reader by the values in `box`.
+Result<void> read_box_values(const pb::OutputBox& box, ModelField& field) {
+  std::vector<RegionSegment> segments;
+  append_segments(box, 0, 0, segments);
+  field.values.resize(count_segment_values(segments));
+  for (const RegionSegment& segment : segments) {
+    RETURN_IF_ERROR(field.read_values(
+        segment.state_offset,
+        std::span(field.values).subspan(segment.region_offset, segment.value_count)));
+  }
+  field.read_values = nullptr;
+  return {};
+}
+
 // With `uses_units`, the units of a coordinate may identify it as a longitude.
 Result<SelectedRegion> crop_fields(std::vector<ModelField> fields, const RegionRanges& ranges,
                                    std::string_view key_prefix, bool uses_units) {
@@ -208,6 +222,8 @@ Result<SelectedRegion> crop_fields(std::vector<ModelField> fields, const RegionR
     if (field.role == PARAREAL_FIELD_STATE) {
       box->set_state_offset(std::exchange(state_offset, state_offset + value_count));
       *region.boxes.Add() = *box;
+    } else if (field.read_values) {
+      RETURN_IF_ERROR(read_box_values(*box, field));
     } else if (field.count_values() != value_count) {
       std::vector<RegionSegment> segments;
       append_segments(*box, 0, 0, segments);
@@ -243,6 +259,9 @@ Result<SelectedRegion> select_planned_region(const std::vector<ModelField>& fiel
   for (const bool uses_units : {true, false}) {
     Result<SelectedRegion> region =
         crop_fields(fields, problem.output_request().region(), "output.region.", uses_units);
+    if (!region && (region.error().code == ErrorCode::kDataLoss ||
+                    region.error().code == ErrorCode::kUnavailable))
+      return region;  // Of a field's reader.
     if (region &&
         std::ranges::equal(region->boxes, problem.output_plan().boxes(), {},
                            &pb::OutputBox::SerializeAsString, &pb::OutputBox::SerializeAsString)) {

@@ -5,10 +5,16 @@
 #include <cstdint>
 #include <functional>
 #include <numeric>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "common/result.h"
+
 namespace parareal {
+
+// Fills `values` from `first_index` of an array. For one thread at a time.
+using ValueReader = std::function<Result<void>(int64_t first_index, std::span<double> values)>;
 
 // An owning copy of a PararealField.
 struct ModelField {
@@ -21,6 +27,8 @@ struct ModelField {
   std::vector<double> values;
   // The variable of a mask or an integral. Empty if the state has only one.
   std::string variable_name{};
+  // Set instead of `values` for a large mask or integral of open_model_description.
+  ValueReader read_values{};
 
   int64_t count_values() const {
     return std::reduce(shape.begin(), shape.end(), int64_t{1}, std::multiplies());

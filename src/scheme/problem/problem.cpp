@@ -69,7 +69,7 @@ Result<void> validate_input(const pb::ModelInput& input) {
   for (const int64_t extent : input.shape()) {
     size_bytes *= static_cast<double>(std::max<int64_t>(extent, 0));
   }
-  const int64_t max_size_bytes = input.is_series() ? kMaxSeriesSizeBytes : kMaxBlobSizeBytes;
+  const int64_t max_size_bytes = get_max_size_bytes(input);
   if (input.shape_size() <= PARAREAL_MAX_RANK && size_bytes > 0 &&
       size_bytes <= static_cast<double>(max_size_bytes)) {
     return {};
@@ -155,6 +155,7 @@ Result<void> validate_problem(const pb::Problem& problem) {
 std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
   canonical.clear_scheme_options();  // `scheme` holds their effect.
+  canonical.clear_model_memory_bytes();
   if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
   canonical.mutable_model()->clear_bundle();
   if (problem.model().has_command())
@@ -165,6 +166,11 @@ std::string serialize_canonical_problem(const pb::Problem& problem) {
   std::sort(inputs.begin(), inputs.end(),
             [](const auto& left, const auto& right) { return left.name() < right.name(); });
   return canonical.SerializeAsString();
+}
+
+int64_t get_max_size_bytes(const pb::ModelInput& input) {
+  if (input.is_series()) return kMaxSeriesSizeBytes;
+  return input.name() == "initial_state" ? kMaxStreamedBlobSizeBytes : kMaxBlobSizeBytes;
 }
 
 Digest compute_problem_digest(const pb::Problem& problem) {

@@ -23,7 +23,11 @@ int find_slice_index(const pb::Problem& problem, int64_t step_index);
 // Checks what needs no model: steps, slices, tolerance, schedule and the shapes of the inputs.
 Result<void> validate_problem(const pb::Problem& problem);
 
-// The bytes that compute_problem_digest hashes: a Problem without `scheme_options`.
+// The limit for the input's values. That of a model's state may be lower.
+int64_t get_max_size_bytes(const pb::ModelInput& input);
+
+// The bytes that compute_problem_digest hashes: a Problem without `scheme_options` and
+// `model_memory_bytes`.
 std::string serialize_canonical_problem(const pb::Problem& problem);
 
 // The identity of a complete problem's result.

@@ -66,8 +66,8 @@ TEST(ProblemTest, RefusalNamesKeyValueAndRange) {
   EXPECT_THAT(get_model_refusal(make_number_parameter("seed", 0x1p53)), HasSubstr("an integer"));
   EXPECT_THAT(get_model_refusal(make_number_parameter("bounds", 1)), HasSubstr("true or false"));
   EXPECT_THAT(get_model_refusal(make_number_parameter("value_count", 3)), HasSubstr("is odd"));
-  EXPECT_THAT(get_model_refusal(make_number_parameter("value_count", 1 << 25)),
-              HasSubstr("at most 128 MiB"));
+  EXPECT_THAT(get_model_refusal(make_number_parameter("value_count", 1 << 29)),
+              HasSubstr("at most 2 GiB"));
   EXPECT_THAT(get_model_refusal(make_number_parameter("Rate", 0)),
               HasSubstr("unknown key model.Rate=0; expected one of: bounds,"));
   EXPECT_THAT(get_refusal({.scheme_options = {make_text_parameter("coarse_solver", "exact")}}),
@@ -89,7 +89,7 @@ TEST(ProblemTest, UnreadOrMisshapenInputIsRefused) {
   input.add_shape(2);
   EXPECT_THAT(get_refusal(problem, inputs), HasSubstr("expected shape=[3, 2]"));
   input.add_shape(int64_t{1} << 62);
-  EXPECT_THAT(get_refusal(problem, inputs), HasSubstr("at most 128 MiB"));
+  EXPECT_THAT(get_refusal(problem, inputs), HasSubstr("at most 16384 MiB"));
 }
 
 TEST(ProblemTest, OtherModelVersionIsRefused) {

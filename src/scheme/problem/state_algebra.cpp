@@ -7,24 +7,45 @@
 
 #include "common/check.h"
 #include "common/digest.h"
+#include "common/resident_pages.h"
 
 namespace parareal {
 
-double compute_distance(std::span<const double> left, std::span<const double> right) {
-  CHECK(left.size() == right.size(), "states have {} and {} values", left.size(), right.size());
-  // Non-negative doubles are ordered as their bit patterns, with NaN above infinity, so an integer
-  // maximum keeps a NaN that a floating-point one would drop.
+namespace {
+
+// max|get_value(index)|. Non-negative doubles are ordered as their bit patterns, with NaN above
+// infinity, so an integer maximum keeps a NaN that a floating-point one would drop.
+double find_max_magnitude(size_t value_count, const auto& get_value) {
   uint64_t maximum_bits = 0;
-  for (size_t index = 0; index < left.size(); ++index) {
-    const double difference = std::fabs(left[index] - right[index]);
-    maximum_bits = std::max(maximum_bits, std::bit_cast<uint64_t>(difference));
-  }
+  visit_value_ranges(value_count, [&](size_t first_index, size_t count) {
+    uint64_t bits = maximum_bits;
+    for (size_t index = first_index; index < first_index + count; ++index)
+      bits = std::max(bits, std::bit_cast<uint64_t>(std::fabs(get_value(index))));
+    maximum_bits = bits;
+  });
   return std::bit_cast<double>(maximum_bits);
 }
 
+}  // namespace
+
+double compute_distance(std::span<const double> left, std::span<const double> right) {
+  CHECK(left.size() == right.size(), "states have {} and {} values", left.size(), right.size());
+  return find_max_magnitude(left.size(), [=](size_t index) { return left[index] - right[index]; });
+}
+
+double compute_max_magnitude(std::span<const double> values) {
+  return find_max_magnitude(values.size(), [=](size_t index) { return values[index]; });
+}
+
 bool is_within_range(std::span<const double> state, ValueRange range) {
-  return std::ranges::all_of(
-      state, [range](double value) { return value >= range.minimum && value <= range.maximum; });
+  bool is_within = true;
+  visit_value_ranges(state.size(), [&](size_t first_index, size_t count) {
+    is_within =
+        is_within && std::ranges::all_of(state.subspan(first_index, count), [range](double value) {
+          return value >= range.minimum && value <= range.maximum;
+        });
+  });
+  return is_within;
 }
 
 void clamp_state(std::span<double> state, ValueRange range) {
@@ -34,9 +55,10 @@ void clamp_state(std::span<double> state, ValueRange range) {
 void add_difference(std::span<double> state, std::span<const double> current,
                     std::span<const double> previous) {
   // x - (p - c) equals x + (c - p), and subtracting the +0.0 of equal values keeps the sign of x.
-  for (size_t index = 0; index < state.size(); ++index) {
-    state[index] -= previous[index] - current[index];
-  }
+  visit_value_ranges(state.size(), [=](size_t first_index, size_t count) {
+    for (size_t index = first_index; index < first_index + count; ++index)
+      state[index] -= previous[index] - current[index];
+  });
 }
 
 pb::Blob describe_blob(std::span<const double> values) {

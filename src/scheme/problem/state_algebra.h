@@ -16,6 +16,9 @@ struct ValueRange {
 // max|left - right|, each difference rounded to nearest. NaN if any difference is NaN.
 double compute_distance(std::span<const double> left, std::span<const double> right);
 
+// max|values|. NaN if any value is NaN.
+double compute_max_magnitude(std::span<const double> values);
+
 // False if any value is NaN. With the default range, tests that all values are finite.
 bool is_within_range(std::span<const double> state, ValueRange range = {});
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/limits.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/model/state_description.h"
@@ -51,7 +52,11 @@ void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
   problem.clear_max_tile_count();
   problem.clear_split_solver_indexes();
   const int max_tile_count = get_max_tile_count(model.get_info().tiling);
-  if (problem.is_splitting_disabled() || problem.slots_per_solve() > 1 || max_tile_count < 2)
+  // A gang's coordinator holds several states, and sends each tile in one frame.
+  const bool is_too_large =
+      model.get_info().value_count * int64_t{sizeof(double)} > kMaxBlobSizeBytes;
+  if (problem.is_splitting_disabled() || problem.slots_per_solve() > 1 || max_tile_count < 2 ||
+      is_too_large)
     return;
   problem.set_max_tile_count(max_tile_count);
   for (int index = 0; index < model.get_coarse_solver_count(); ++index) {

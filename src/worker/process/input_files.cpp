@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "common/resident_pages.h"
+
 namespace parareal {
 
 BlobFile get_blob_file(const pb::WorkerInput& input) {
@@ -12,7 +14,10 @@ BlobFile get_blob_file(const pb::WorkerInput& input) {
 
 Result<void> verify_bytes(BlobFile& file, std::span<const std::byte> bytes) {
   BlobVerifier verifier(file);
-  verifier.append(bytes);
+  visit_value_ranges(bytes.size() / sizeof(double), [&](size_t first_index, size_t count) {
+    verifier.append(bytes.subspan(first_index * sizeof(double), count * sizeof(double)));
+  });
+  verifier.append(bytes.last(bytes.size() % sizeof(double)));
   const auto checksum = verifier.finish();
   RETURN_IF_ERROR(checksum);
   file.checksum = *checksum;
@@ -54,15 +59,17 @@ Result<void> InputFiles::copy_blob(const pb::InputDemand& demand,
     RETURN_IF_ERROR(input);
     file = get_blob_file(*input);
   }
-  const auto mapping = map_blob_file(file);
-  RETURN_IF_ERROR(mapping);
-  if (mapping->bytes.size() != bytes.size()) {
+  if (std::cmp_not_equal(file.size_bytes, bytes.size())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "its blob has size_bytes={}; expected {} from its shape", file.size_bytes,
                       bytes.size());
   }
-  std::memcpy(bytes.data(), mapping->bytes.data(), bytes.size());
-  return verify_bytes(file, bytes);
+  RETURN_IF_ERROR(read_blob_file(file, [&](std::span<const std::byte> chunk) {
+    std::memcpy(bytes.data(), chunk.data(), chunk.size());
+    bytes = bytes.subspan(chunk.size());
+    return Result<void>();
+  }));
+  return {};
 }
 
 }  // namespace parareal
