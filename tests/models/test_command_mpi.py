@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import shutil
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -10,8 +11,8 @@ from typing import Any
 
 import netCDF4
 import pytest
-from support.command_models import build_example, read_files, write_command_job
-from support.harness import Client, Cluster, is_process_running, wait_until
+from support.command_models import build_example, write_command_job
+from support.harness import TIMEOUT_S, Client, Cluster, is_process_running, wait_until
 from support.isolation import ISOLATED_ENVIRONMENT, UNISOLATED_ENVIRONMENT, parametrize_isolation
 from support.model_builders import list_descendant_ids
 
@@ -21,6 +22,12 @@ grid_size 128
 mean_steps 720
 viscosity_m2_s 500
 reads_restart 0
+"""
+
+# The second rank starts once the test has created a file in the launch's directory.
+GATE_SCRIPT = """#!/bin/sh
+while [ ! -e open ]; do sleep 0.05; done
+exec ./shallow_water settings.txt
 """
 
 Values = dict[str, dict[str, bytes]]
@@ -42,13 +49,16 @@ def read_result(directory: Path) -> Values:
     return read_values([*last_state_paths, *directory.glob("slice_*/outputs/*")])
 
 
-def list_rank_ids(node_id: int) -> list[int]:
-    rank_ids = []
+def list_waiting_ranks(node_id: int) -> dict[int, int]:
+    """Returns the start step of each GATE_SCRIPT under that node, by process ID."""
+    start_steps = {}
     for process_id in list_descendant_ids(node_id):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if Path(f"/proc/{process_id}/comm").read_text() == "shallow_water\n":
-                rank_ids.append(process_id)
-    return rank_ids
+            arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+            # A child of the script has its arguments until it has become `sleep`.
+            if arguments[:2] == ["/bin/sh", "./gate.sh"] and os.getpgid(process_id) == process_id:
+                start_steps[process_id] = int(arguments[2])
+    return start_steps
 
 
 @pytest.fixture(scope="module")
@@ -89,38 +99,49 @@ def test_run_survives_a_killed_rank_and_killed_and_paused_nodes(
     start_cluster: Callable[..., Cluster],
     tmp_path: Path,
 ) -> None:
+    directory = shutil.copytree(job["model"]["directory"], tmp_path / "model")
+    (directory / "gate.sh").write_text(GATE_SCRIPT)
+    (directory / "gate.sh").chmod(0o755)
+    (directory / "command.bundle.toml").write_text('programs = ["sleep"]')
+    command = ["mpirun", "-n", "1", "./shallow_water", "settings.txt"]
+    command += [":", "-n", "1", "./gate.sh", "{{start_step}}"]
+    model = job["model"] | {"directory": "model", "command": command}
     cluster = start_cluster(5, "--solve-slots", 2)
-    # The run cannot end before the last fault: each slice holds its slots for at least 1.4 s.
-    paced_job = job | {"slices": 8, "cost": {"step_cost_us": 2000, "mode": "sleep"}}
-    job_path = write_command_job(tmp_path / "job.toml", paced_job)
-    run_id = cluster.submit(job_path)
+    run_id = cluster.submit(write_command_job(tmp_path / "job.toml", job | {"model": model}))
     live_indexes = set(range(5))
 
-    def find_launch() -> tuple[int, list[int]] | None:
+    def advance_to_step(step_index: int) -> tuple[int, int] | None:
+        """Returns the node index and waiting rank of a launch from that step. Others go on."""
         for node_index in live_indexes:
-            if rank_ids := list_rank_ids(cluster.nodes[node_index]["pid"]):
-                return node_index, rank_ids
+            for rank_id, start_step in list_waiting_ranks(cluster.nodes[node_index]["pid"]).items():
+                if start_step == step_index:
+                    return node_index, rank_id
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    Path(f"/proc/{rank_id}/cwd/open").touch()
         return None
 
-    _, rank_ids = wait_until(find_launch)
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(rank_ids[0], signal.SIGKILL)
-    cluster.wait_for_slices(run_id, 1)
+    def is_complete() -> bool:
+        advance_to_step(-1)
+        path = f"/v1/runs/{run_id}"
+        status = cluster.send_request(min(live_indexes), "GET", path, timeout_s=1).body
+        return bool(status.get("state") == "complete")
 
-    killed_index, rank_ids = wait_until(find_launch)
+    # The split check also launches from step 1440, so this fault interrupts it.
+    killed_index, rank_id = wait_until(lambda: advance_to_step(1440), TIMEOUT_S)
     cluster.kill_node(killed_index)
     live_indexes.remove(killed_index)
-    wait_until(lambda: not any(map(is_process_running, rank_ids)))
+    wait_until(lambda: not is_process_running(rank_id))
 
-    paused_index, _ = wait_until(find_launch)
+    _, rank_id = wait_until(lambda: advance_to_step(2880), TIMEOUT_S)
+    os.kill(rank_id, signal.SIGKILL)
+
+    paused_index, _ = wait_until(lambda: advance_to_step(4320), TIMEOUT_S)
     cluster.signal_node(paused_index, signal.SIGSTOP)
     live_indexes.remove(paused_index)
     try:
-        cluster.make_client(*live_indexes).run("wait", run_id)
+        wait_until(is_complete, TIMEOUT_S)
     finally:
         cluster.signal_node(paused_index, signal.SIGCONT)
 
-    cluster.run("fetch", run_id, "--raw", tmp_path / "cluster")
-    assert read_result(tmp_path / "cluster") == expected_values
-    cluster.run("serial", job_path, "--raw", tmp_path / "serial")
-    assert read_files(tmp_path / "cluster") == read_files(tmp_path / "serial")
+    cluster.run("fetch", run_id, "--raw", tmp_path / "result")
+    assert read_result(tmp_path / "result") == expected_values
