@@ -90,6 +90,7 @@ open ones.
 | [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
 | [bundle-packing](bundle-packing.md) | Which files go into a model's bundle, and what does an edit cost? |
 | [cpu-classes-and-samples](cpu-classes-and-samples.md) | How does a run exclude bits that depend on the CPU or the process? |
+| [command-models](command-models.md) | How do an unmodified executable's files become saved slices? |
 | [mpi-executables](mpi-executables.md) | How do MPI executables run, and why are ranks across nodes not planned? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 | [tile-layout](tile-layout.md) | How are tiles laid out, how are undeclared costs learnt, and what does a model see of its gang? |

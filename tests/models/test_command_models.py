@@ -50,6 +50,11 @@ def test_fetch_and_serial_write_the_files_of_the_model(cluster: Cluster, tmp_pat
     assert read_files(tmp_path / "cluster") == read_files(tmp_path / "serial")
     error = cluster.run("fetch", run_id, "--output", tmp_path / "result.nc", exit_code=2).stderr
     assert "expected --output DIRECTORY" in error
+    error = cluster.run("fetch", run_id, "--restart", tmp_path / "counter", exit_code=2).stderr
+    assert "is not the directory of a slice" in error
+    shorter_path = write_counter_job(tmp_path / "job.toml", slices=2)
+    error = cluster.run("serial", shorter_path, "--raw", tmp_path / "serial", exit_code=2).stderr
+    assert "holds slice_00002, which is not part of this result" in error
 
 
 @parametrize_isolation
@@ -169,6 +174,24 @@ def test_failed_run_keeps_its_saved_slices(
     cluster.run("fetch", run_id, "--partial", "--raw", tmp_path / "result")
     assert read_sums(tmp_path / "result", "*/state/*") == [6, 12]
     assert (tmp_path / "result/PARTIAL").exists()
+
+
+def test_slices_without_a_copy_are_recomputed(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(3)
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml"))
+    cluster.run("fetch", run_id, "--raw", tmp_path / "before")
+    keys = ["start_sha256", "sha256", "diagnostics_sha256"]
+    digests = {entry[key] for entry in cluster.list_slices(run_id) for key in keys}
+    cluster.stop_nodes()
+    paths = [path for path in cluster.directory.rglob("*") if path.name[:64] in digests]
+    assert len(paths) >= 2 * len(digests)
+    for path in paths:
+        path.unlink()
+    cluster.start_nodes()
+    cluster.run("fetch", run_id, "--raw", tmp_path / "after")
+    assert read_files(tmp_path / "after") == read_files(tmp_path / "before")
 
 
 def test_continuations_inherit_the_model(cluster: Cluster, tmp_path: Path) -> None:

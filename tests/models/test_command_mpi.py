@@ -2,8 +2,8 @@
 
 import contextlib
 import os
-import signal
 import shutil
+import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -126,14 +126,13 @@ def test_run_survives_a_killed_rank_and_killed_and_paused_nodes(
         status = cluster.send_request(min(live_indexes), "GET", path, timeout_s=1).body
         return bool(status.get("state") == "complete")
 
-    # The split check also launches from step 1440, so this fault interrupts it.
-    killed_index, rank_id = wait_until(lambda: advance_to_step(1440), TIMEOUT_S)
+    _, rank_id = wait_until(lambda: advance_to_step(1440), TIMEOUT_S)
+    os.kill(rank_id, signal.SIGKILL)
+
+    killed_index, rank_id = wait_until(lambda: advance_to_step(2880), TIMEOUT_S)
     cluster.kill_node(killed_index)
     live_indexes.remove(killed_index)
     wait_until(lambda: not is_process_running(rank_id))
-
-    _, rank_id = wait_until(lambda: advance_to_step(2880), TIMEOUT_S)
-    os.kill(rank_id, signal.SIGKILL)
 
     paused_index, _ = wait_until(lambda: advance_to_step(4320), TIMEOUT_S)
     cluster.signal_node(paused_index, signal.SIGSTOP)

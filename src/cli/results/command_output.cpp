@@ -61,12 +61,14 @@ Result<void> CommandOutput::select_slices() {
     selection_.push_back({index, end_step_index, needs_state, has_directories});
     if (needs_state) last_state_index_ = index;
   }
-  if (last_state_index_ < 0 && (steps.step_index || !options_.restart_path.empty())) {
-    return make_error(ErrorCode::kConflict,
-                      "none of the {} saved slices has the selected state; a command model has "
-                      "none at its first step",
-                      slices_.size());
+  if (last_state_index_ < 0 && steps.step_index) {
+    return make_error(
+        ErrorCode::kConflict,
+        "--step={} is invalid; expected a step after the first, within the {} saved slices",
+        *steps.step_index, slices_.size());
   }
+  if (last_state_index_ < 0 && !options_.restart_path.empty())
+    return make_error(ErrorCode::kConflict, "--restart needs a saved slice, and the run has none");
   if (!has_directories) {
     std::erase_if(selection_, [this](const SelectedSlice& slice) {
       return slice.source_index != last_state_index_;

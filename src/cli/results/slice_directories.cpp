@@ -20,11 +20,18 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
 
 Result<void> check_entries(const fs::path& path, const std::set<std::string>& slice_names,
                            bool is_exclusive) {
+  if (!fs::is_directory(path))
+    return make_error(ErrorCode::kConflict, "{} is a file; expected a directory", path.string());
   for (const fs::path& entry : list_entries(path)) {
     const std::string name = entry.filename();
-    const bool is_slice = fs::exists(entry / kSliceDescriptionName);
-    if (slice_names.contains(name) ? is_slice
-                                   : !is_slice || !is_exclusive || !name.starts_with("slice_"))
+    std::error_code ignored_error;
+    const bool is_slice = fs::exists(entry / kSliceDescriptionName, ignored_error);
+    if (slice_names.contains(name) && !is_slice) {
+      return make_error(ErrorCode::kConflict,
+                        "{} exists and is not the directory of a slice; expected another path",
+                        entry.string());
+    }
+    if (!is_slice || !is_exclusive || slice_names.contains(name) || !name.starts_with("slice_"))
       continue;
     return make_error(ErrorCode::kConflict,
                       "{} holds {}, which is not part of this result; expected a directory without "
