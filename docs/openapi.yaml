@@ -452,6 +452,34 @@ paths:
           in: query
           description: 1 omits the ended runs, and saves the quorum read of each.
           schema: { type: integer, enum: [0, 1] }
+        - { name: id_prefix, in: query, schema: { type: string, pattern: "^[0-9a-fA-F]+$" } }
+        - name: name
+          in: query
+          description: A pattern for the whole name, with the shell's `*`, `?` and `[]`.
+          schema: { type: string, minLength: 1 }
+        - { name: owner, in: query, schema: { type: string } }
+        - name: state
+          in: query
+          description: States, separated by commas. `held` selects the queued runs that are held.
+          schema: { type: string }
+        - { name: ensemble, in: query, description: Its ID or name., schema: { type: string, minLength: 1 } }
+        - name: predecessor
+          in: query
+          description: Selects the continuations of this run.
+          schema: { $ref: "#/components/schemas/RunId" }
+        - name: limit
+          in: query
+          description: The size of a page. Without it, the answer has every matching run.
+          schema: { type: integer, minimum: 1, maximum: 10000 }
+        - name: cursor
+          in: query
+          description: The next_cursor of the previous page, which any node may have answered.
+          schema: { type: string }
+        - { name: order, in: query, schema: { enum: [oldest, newest], default: oldest } }
+        - name: brief
+          in: query
+          description: 1 answers from the index alone, with BriefRun items. A state may then lag by a moment.
+          schema: { type: integer, enum: [0, 1] }
       responses:
         "200":
           description: The runs.
@@ -461,11 +489,18 @@ paths:
                 type: object
                 required: [runs]
                 properties:
+                  next_cursor: { type: string, description: Absent on the last page. }
+                  run_count: { type: integer, description: Of the matching runs on all pages. }
+                  state_counts:
+                    type: object
+                    description: Their number in each state that occurs. Held runs count as `held` only.
+                    additionalProperties: { type: integer }
                   runs:
                     type: array
                     items:
-                      oneOf:
+                      anyOf:
                         - $ref: "#/components/schemas/Run"
+                        - $ref: "#/components/schemas/BriefRun"
                         - $ref: "#/components/schemas/UnavailableRun"
         default: { $ref: "#/components/responses/Error" }
     post:
@@ -923,8 +958,17 @@ components:
     RunState:
       enum: [queued, running, complete, failed, cancelled]
       description: >
-        A `queued` run waits for the run `predecessor_run_id`; its problem is provisional. The tasks
-        of a `running` run may still wait for a solve slot, which `activity` shows.
+        A `queued` run waits for its turn or, with `awaits_predecessor`, for the run `predecessor_run_id`.
+        The tasks of a `running` run may still wait for a solve slot, which `activity` shows.
+    BriefRun:
+      type: object
+      required: [run_id, name, owner, state, priority, submitted_at_ms]
+      description: It has the fields of Run that describe neither progress nor results.
+      additionalProperties: true
+      not: { required: [accepted_count] }
+      properties:
+        run_id: { $ref: "#/components/schemas/RunId" }
+        state: { $ref: "#/components/schemas/RunState" }
     Error:
       type: object
       required: [code, message]
@@ -975,7 +1019,10 @@ components:
       properties:
         answering_node: { type: string }
         cluster_id: { type: string, description: 16 hexadecimal digits. }
-        active_run_count: { type: integer }
+        active_run_count: { type: integer, description: The started and the queued runs. }
+        queued_run_count: { type: integer, description: Those that wait for their turn. }
+        active_run_limit: { type: integer }
+        started_run_limit: { type: integer }
         reserved_disk_bytes: { type: integer, description: The storage that the active runs need. }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
     Node:
@@ -1270,6 +1317,8 @@ components:
         degraded_input_count:
           { type: integer, description: The inputs on live nodes of fewer than two failure domains. Absent if 0. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
+        awaits_predecessor: { const: true, description: The run's problem is provisional until that run is complete. }
+        queue_position: { type: integer, description: "Of a queued run, from 1. Absent just after its submission." }
         delivery: { $ref: "#/components/schemas/Delivery" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
         recomputing_slice_count:

@@ -4,11 +4,11 @@ import json
 import os
 import secrets
 import uuid
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from parareal._config import read_config
 from parareal._executable import Executable, get_executable_name
@@ -21,6 +21,7 @@ from parareal.run import Run
 
 # A submission waits for its model to be created, for up to 120 s, possibly behind others.
 _VALIDATION_TIMEOUT_S = 280.0
+_PAGE_SIZE = 1000
 
 
 class Client:
@@ -78,10 +79,50 @@ class Client:
         """Returns a handle. An unknown `run_id` is refused when the handle is first used."""
         return Run(run_id, self._transport, self._executable)
 
-    def list_runs(self) -> list[RunStatus]:
-        """Returns all runs that are not deleted, oldest first."""
-        runs = self._transport.request_json("GET", "/v1/runs")["runs"]
-        return [RunStatus.parse_json(run) for run in runs]
+    def list_runs(
+        self,
+        *,
+        id_prefix: str | None = None,
+        name: str | None = None,
+        owner: str | None = None,
+        state: str | Iterable[str] | None = None,
+        ensemble: str | None = None,
+        limit: int | None = None,
+        newest_first: bool = False,
+    ) -> list[RunStatus]:
+        """Returns the runs that are not deleted and match every given filter, oldest first.
+
+        Args:
+            id_prefix: The first digits of the run ID.
+            name: A pattern with the shell's `*`, `?` and `[]`.
+            owner: The job's owner.
+            state: One state, or several of which any may match.
+            ensemble: An ensemble's ID or name.
+            limit: The most runs to return.
+            newest_first: Reverses the order.
+        """
+        filters = {
+            "id_prefix": id_prefix,
+            "name": name,
+            "owner": owner,
+            "state": state if state is None or isinstance(state, str) else ",".join(state),
+            "ensemble": ensemble,
+            "order": "newest" if newest_first else None,
+        }
+        query = {key: value for key, value in filters.items() if value is not None}
+        runs: list[RunStatus] = []
+        while limit is None or len(runs) < limit:
+            query["limit"] = str(
+                _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(runs))
+            )
+            page = self._transport.request_json(
+                "GET", f"/v1/runs?{urlencode(query, quote_via=quote)}"
+            )
+            runs += map(RunStatus.parse_json, page["runs"])
+            if "next_cursor" not in page:
+                break
+            query["cursor"] = page["next_cursor"]
+        return runs
 
     def get_demand(self, *, deadline: datetime | None = None) -> Demand:
         """Returns the solve slots that the queue can use, or that it needs to end by `deadline`."""

@@ -91,6 +91,8 @@ class RunStatus:
     retried_run_id: str | None = None
     reused_slice_count: int = 0
     ensemble: EnsembleMember | None = None
+    queue_position: int | None = None
+    """Of a queued run, from 1."""
 
     @classmethod
     def parse_json(cls, document: Mapping[str, Any]) -> Self:
@@ -119,6 +121,7 @@ class RunStatus:
             ensemble=(
                 EnsembleMember.parse_json(document["ensemble"]) if "ensemble" in document else None
             ),
+            queue_position=document.get("queue_position"),
         )
 
 

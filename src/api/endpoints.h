@@ -49,8 +49,10 @@ Endpoint get_identity, list_tokens, issue_token, get_token, revoke_token;
 bool is_token(const pb::RunStatus& record);
 // model_endpoints.cpp
 Endpoint get_registered_model, attach_model;
+// list_endpoint.cpp
+Endpoint list_runs;
 // run_endpoints.cpp
-Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
+Endpoint get_run, cancel_run, delete_run, list_slices, download_blob;
 Result<std::string> get_run_id(const Request& request);
 // control_endpoints.cpp
 Endpoint update_run, hold_run, release_run;
@@ -72,6 +74,8 @@ Endpoint get_page_file;
 // As send_node_request, for a request that answers with a run whose bounds a client will see.
 void send_run_request(Service& service, const pb::ClientRequest& request,
                       const Callback<pb::ClientResponse>& callback);
+
+nlohmann::json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast);
 
 // Answers with the run's status, its expected finish if it is active, and `extra_fields`.
 void respond_with_run(Service& service, const pb::RunStatus& run, nlohmann::json extra_fields,

@@ -189,8 +189,8 @@ Result<PlanRequest> parse_plan_request(const json& body) {
   JsonReader reader(body, "the request body");
   const json* documents = reader.get_value("jobs");
   if (documents == nullptr || !documents->is_array() || documents->empty() ||
-      documents->size() > kMaxActiveRunCount) {
-    reader.refuse_value("jobs", fmt::format("an array of 1 to {} jobs", kMaxActiveRunCount));
+      documents->size() > kMaxPlannedJobCount) {
+    reader.refuse_value("jobs", fmt::format("an array of 1 to {} jobs", kMaxPlannedJobCount));
   }
   const json* durations = reader.get_value("peer_serial_durations_s");
   const auto is_duration = [](const json& value) {

@@ -22,50 +22,6 @@ constexpr size_t kRunIdLength = 16;
 constexpr milliseconds kMinPollInterval{100};
 constexpr milliseconds kMaxPollInterval{1000};
 
-json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
-  json document = format_run(run);
-  const auto finish_time = forecast.finish_times_ms.find(run.run_id());
-  if (is_active(run) && run.stall_cause().empty() &&
-      finish_time != forecast.finish_times_ms.end()) {
-    document["expected_finish_at_ms"] = finish_time->second;
-  }
-  const auto demand = forecast.costs.demands.find(run.run_id());
-  if (is_active(run) && demand != forecast.costs.demands.end()) {
-    document.update(
-        format_gang_usage(demand->second, forecast.costs.list_segment_demands(run.run_id())));
-  }
-  return document;
-}
-
-json format_run_list(const pb::ClientResponse& list, const WorkloadForecast& forecast,
-                     bool includes_reference_counts) {
-  json documents = json::array();
-  for (const pb::RunStatus& run : list.runs()) {
-    json& document = documents.emplace_back(format_run_with_forecast(run, forecast));
-    if (includes_reference_counts && !run.is_unavailable()) {
-      document["node_reference_count"] = run.node_reference_count();
-    }
-  }
-  return {{"runs", std::move(documents)}};
-}
-
-// Applies add_inherited_error to the runs from `run_index` on, one at a time.
-void add_inherited_errors(Service& service, const std::shared_ptr<pb::ClientResponse>& list,
-                          int run_index, const std::function<void()>& callback) {
-  while (run_index < list->runs_size() && !list->runs(run_index).has_unknown_initial_error())
-    ++run_index;
-  if (run_index == list->runs_size()) return callback();
-  const auto handle_run = [&service, list, run_index, callback](Result<pb::RunStatus> run) {
-    if (run) {
-      *list->mutable_runs(run_index) = *std::move(run);
-    } else {
-      list->mutable_runs(run_index)->set_is_unavailable(true);
-    }
-    add_inherited_errors(service, list, run_index + 1, callback);
-  };
-  service.predecessors.add_inherited_error(list->runs(run_index), handle_run);
-}
-
 struct SlicePoll {
   pb::ClientRequest request;
   Clock::time_point start_time;
@@ -175,29 +131,19 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
   service.workload.refresh_cache(send_response);
 }
 
-Result<void> list_runs(Service& service, const Request& request, const Responder& respond) {
-  JsonReader query(request.query_parameters, "the query");
-  const std::string node_name = query.get_text("node", kMaxHeaderSizeBytes, "");
-  const std::string active = query.get_text("active", kMaxHeaderSizeBytes, "0");
-  if (active != "0" && active != "1") query.refuse_value("active", "0 or 1");
-  query.refuse_unread_keys();
-  RETURN_IF_ERROR(query.get_result());
-
-  const auto handle_list = [&service, node_name, respond](pb::ClientResponse answer) {
-    if (const Result<void> quorum = check_list_quorum(answer); !quorum) {
-      return respond(make_error_response(quorum.error()));
-    }
-    const auto list = std::make_shared<pb::ClientResponse>(std::move(answer));
-    add_inherited_errors(service, list, /*run_index=*/0, [&service, list, node_name, respond] {
-      respond(make_json_response(
-          format_run_list(*list, service.workload.predict_finish_times(), !node_name.empty())));
-    });
-  };
-  pb::ClientRequest::ListRuns options;
-  options.set_referenced_node_name(node_name);
-  options.set_omit_ended_runs(active == "1");
-  service.workload.list_runs(options, forward_errors<pb::ClientResponse>(respond, handle_list));
-  return {};
+json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
+  json document = format_run(run);
+  const auto finish_time = forecast.finish_times_ms.find(run.run_id());
+  if (is_active(run) && run.stall_cause().empty() &&
+      finish_time != forecast.finish_times_ms.end()) {
+    document["expected_finish_at_ms"] = finish_time->second;
+  }
+  const auto demand = forecast.costs.demands.find(run.run_id());
+  if (is_active(run) && demand != forecast.costs.demands.end()) {
+    document.update(
+        format_gang_usage(demand->second, forecast.costs.list_segment_demands(run.run_id())));
+  }
+  return document;
 }
 
 Result<void> get_run(Service& service, const Request& request, const Responder& respond) {

@@ -11,6 +11,7 @@
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "protocol/core/node_config.h"
+#include "protocol/queue/index_entry.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
 #include "scheme/selection/model_id.h"
@@ -21,9 +22,7 @@ namespace {
 using nlohmann::json;
 using UrlsByName = std::unordered_map<std::string_view, std::string_view>;
 
-// Each is indexed by its enumeration's values.
-constexpr std::array<std::string_view, 4> kRunStateNames{"running", "complete", "failed",
-                                                         "cancelled"};
+// Indexed by pb::SliceActivity::Phase.
 constexpr std::array<std::string_view, 7> kPhaseNames{"waiting_for_predecessor",
                                                       "fetching",
                                                       "queued",
@@ -85,8 +84,8 @@ bool is_active(const pb::RunStatus& run) {
 
 std::string_view format_run_state(const pb::RunStatus& run) {
   if (run.is_unavailable()) return "unavailable";
-  if (run.is_queued() || run.control().is_held()) return "queued";
-  return get_choice_name(kRunStateNames, run.state());
+  if (run.is_queued() || run.awaits_start() || run.control().is_held()) return "queued";
+  return get_choice_name(std::span(kRunStateNames).first(pb::RunState_ARRAYSIZE), run.state());
 }
 
 void format_run_control(const pb::RunStatus& run, json& document) {
@@ -102,16 +101,26 @@ void format_run_control(const pb::RunStatus& run, json& document) {
     document["reused_slice_count"] = run.retry_source().reused_slice_count();
 }
 
-json format_run(const pb::RunStatus& run) {
+json format_brief_run(const pb::RunStatus& run) {
   json document{{"run_id", run.run_id()},
                 {"name", run.name()},
                 {"owner", run.owner()},
                 {"state", format_run_state(run)}};
   if (run.is_unavailable()) return document;
+  document.update(
+      {{"priority", format_priority(run.priority())}, {"submitted_at_ms", run.submitted_at_ms()}});
+  if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
+  if (run.is_queued()) document["awaits_predecessor"] = true;
+  if (run.queue_position() > 0) document["queue_position"] = run.queue_position();
+  format_run_control(run, document);
+  return document;
+}
+
+json format_run(const pb::RunStatus& run) {
+  json document = format_brief_run(run);
+  if (run.is_unavailable()) return document;
   document.update(format_outcome(run));
-  document.update({{"priority", format_priority(run.priority())},
-                   {"submitted_at_ms", run.submitted_at_ms()},
-                   {"step_count", run.step_count()},
+  document.update({{"step_count", run.step_count()},
                    {"tolerance", run.tolerance()},
                    {"problem_sha256", format_hex(run.problem_digest())},
                    {"record_holders", run.record_holder_names()},
@@ -122,11 +131,9 @@ json format_run(const pb::RunStatus& run) {
     document["deadline"] = format_deadline(run.deadline_at_ms());
     document["deadline_at_ms"] = run.deadline_at_ms();
   }
-  format_run_control(run, document);
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
   if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
-  if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (!run.cpu_class().empty()) document["cpu_class"] = run.cpu_class();
   if (run.cpu_class().empty() && run.model_bundle().is_cpu_dependent() &&
@@ -291,6 +298,9 @@ json format_cluster(const pb::ClusterStatus& cluster) {
   return {{"answering_node", cluster.answering_node_name()},
           {"cluster_id", cluster.cluster_id()},
           {"active_run_count", cluster.active_run_count()},
+          {"queued_run_count", cluster.queue().queued_count()},
+          {"active_run_limit", cluster.queue().active_limit()},
+          {"started_run_limit", cluster.queue().started_limit()},
           {"reserved_disk_bytes", cluster.reserved_disk_bytes()},
           {"nodes", std::move(nodes)}};
 }

@@ -19,9 +19,11 @@ bool is_active(const pb::RunStatus& run);
 std::string_view format_run_state(const pb::RunStatus& run);
 std::string format_task_kind(pb::TaskKind kind);
 
-// The fields that every answer about a run has.
 // Adds what `update`, `hold`, `retry` and an ensemble contribute to a run's status.
 void format_run_control(const pb::RunStatus& run, nlohmann::json& document);
+// The fields that need no record.
+nlohmann::json format_brief_run(const pb::RunStatus& run);
+// The fields that every answer about a run has.
 nlohmann::json format_run(const pb::RunStatus& run);
 nlohmann::json format_delivery(const pb::RunStatus& run);
 // The fields that describe `job`, which is complete.

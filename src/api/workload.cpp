@@ -14,6 +14,8 @@ namespace {
 constexpr std::chrono::seconds kMaxCacheAge{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
 constexpr std::chrono::seconds kSampleTimeout{3};
+// The cache has the started runs, and this many from the head of the queue.
+constexpr int kCachedQueuedCount = 64;
 
 // Returns a function whose call number `call_count` calls `callback`.
 std::function<void()> make_barrier(size_t call_count, std::function<void()> callback) {
@@ -25,7 +27,19 @@ std::function<void()> make_barrier(size_t call_count, std::function<void()> call
 pb::ClientRequest::ListRuns make_active_run_options() {
   pb::ClientRequest::ListRuns options;
   options.set_omit_ended_runs(true);
+  options.set_max_queued_count(kCachedQueuedCount);
   return options;
+}
+
+bool lists_all_active_runs(const pb::ClientRequest::ListRuns& options) {
+  return !options.has_filter() && options.max_count() == 0 && options.cursor().empty() &&
+         !options.is_brief();
+}
+
+bool is_cacheable(const pb::RunStatus& run) {
+  return is_active(run) && !run.control().is_held() &&
+         (!run.awaits_start() ||
+          (run.queue_position() > 0 && run.queue_position() <= kCachedQueuedCount));
 }
 
 }  // namespace
@@ -35,6 +49,14 @@ Workload::Workload(Backend& backend, Scheduler schedule)
 
 void Workload::list_runs(const pb::ClientRequest::ListRuns& options,
                          Callback<pb::ClientResponse> callback) {
+  if (!lists_all_active_runs(options)) {
+    pb::ClientRequest request;
+    *request.mutable_list_runs() = options;
+    const auto send_request = [this, request, callback] {
+      send_node_request(backend_, request, callback);
+    };
+    return options.is_brief() ? send_request() : refresh_cache(send_request);
+  }
   load_run_list(options, [this, callback = std::move(callback)](Result<pb::ClientResponse> list) {
     if (!list) return callback(std::move(list));
     sample_untimed_runs([callback, list = std::move(list)] { callback(list); });
@@ -68,7 +90,7 @@ void Workload::refresh_cache(const std::function<void()>& callback) {
 
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
-  if (!is_active(run) || run.control().is_held()) {
+  if (!is_cacheable(run)) {
     active_runs_.erase(run.run_id());
     return;
   }
@@ -193,9 +215,8 @@ void Workload::record_run_list(const pb::ClientResponse& list,
     record_run(run);
     const auto entry = active_runs_.find(run.run_id());
     // The job of a queued run is replaced when it starts.
-    if (is_active(run) && !run.control().is_held() &&
-        (entry == active_runs_.end() ||
-         entry->second.input.job.awaits_predecessor() != run.is_queued())) {
+    if (is_cacheable(run) && (entry == active_runs_.end() ||
+                              entry->second.input.job.awaits_predecessor() != run.is_queued())) {
       ids_without_job.push_back(run.run_id());
     }
   }

@@ -13,7 +13,8 @@ inline constexpr int64_t kMaxBlobSizeBytes = int64_t{128} << 20;
 inline constexpr int64_t kMaxStateArraySizeBytes = int64_t{2} << 30;
 // Of any blob. A daemon only streams those above kMaxBlobSizeBytes.
 inline constexpr int64_t kMaxStreamedBlobSizeBytes = int64_t{16} << 30;
-inline constexpr int kMaxActiveRunCount = 256;
+inline constexpr int kMaxStartedRunCount = 256;  // A soft limit: further runs are queued.
+inline constexpr int kMaxPlannedJobCount = 256;
 inline constexpr int kMaxUnfinishedRunCount = 20'000;  // Started or queued.
 inline constexpr int kMaxNodeCount = 2048;
 inline constexpr int kMaxRecordHolderCount = 16;

@@ -148,6 +148,10 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
   read_paths(reader, std::filesystem::absolute(directory), config);
   config.node.solve_slot_count =
       static_cast<int>(reader.get_integer("solve_slots", 0, kMaxSolveSlotCount, 1));
+  config.node.max_started_run_count =
+      static_cast<int>(reader.get_integer("max_started_runs", 0, kMaxUnfinishedRunCount, 0));
+  config.node.max_active_run_count = static_cast<int>(
+      reader.get_integer("max_active_runs", 1, kMaxUnfinishedRunCount, kMaxUnfinishedRunCount));
   config.node.input_cache_size_bytes =
       reader.get_integer("input_cache_mib", 0, int64_t{1} << 30,
                          std::max(1024, 128 * config.node.solve_slot_count))

@@ -61,10 +61,11 @@ struct Node::Components {
         copies(context, blobs, exchange, runs, scheduler),
         self_tester(context, runs, scheduler),
         slices({context, blobs, exchange, executor}, runs, stored_state),
-        records(context, blobs, runs, copies, stored_state),
+        queue(context),
+        records(context, blobs, runs, copies, queue, stored_state),
         handover(context, neighbours, records),
-        lister(context, neighbours, records),
-        clients(context, gossip, blobs, exchange, copies, loads, lister) {
+        lister(context, neighbours, records, queue),
+        clients(context, gossip, blobs, exchange, copies, loads, lister, queue) {
     serve_mode_exchanges(context, records);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
@@ -105,6 +106,7 @@ struct Node::Components {
     slices.handle_tick();
     work_handover.handle_tick();
     log_shipper.handle_tick();
+    queue.handle_tick();
     records.handle_tick();
     if (!runtime.is_compute_node()) releaser.handle_tick();
     data_sets.handle_tick();
@@ -181,6 +183,7 @@ struct Node::Components {
   BlobRestorer copies;
   SelfTester self_tester;
   SliceHost slices;
+  RunQueue queue;
   RecordService records;
   RosterHandover handover;
   RunLister lister;

@@ -200,10 +200,14 @@ void HistoryChecker::check_response(const pb::ClientRequest& request,
   const std::string run_id = get_request_run_id(request);
   const pb::RunStatus& status = response.run();
   if (request.has_list_runs()) {
-    check_list(snapshot, response);
+    const pb::ClientRequest::ListRuns& options = request.list_runs();
+    if (!options.is_brief()) check_list(snapshot, response);
     const bool is_complete = response.is_list_exhaustive() ||
                              (disks_.size() <= kMaxFullMeshSize && !response.has_cluster());
-    if (!is_complete || request.list_runs().omit_ended_runs()) return;
+    if (!is_complete || options.omit_ended_runs() || options.has_filter() ||
+        options.max_count() > 0) {
+      return;
+    }
     for (const auto& [known_id, earlier] : snapshot) {
       if (std::ranges::count(response.runs(), known_id, &pb::RunStatus::run_id) == 0)
         check_absence(known_id, earlier);
@@ -288,6 +292,9 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
   loop_.require(status.is_queued() == (is_provisional && status.state() == pb::RUN_STATE_RUNNING),
                 "answer: run {} has is_queued={} with is_provisional={}", status.run_id(),
                 status.is_queued(), is_provisional);
+  loop_.require(!status.awaits_start() || !earlier.has_started || may_be_lost(status.run_id()),
+                "guarantee 6: started run {} is in the queue again", status.run_id());
+  run.knowledge.has_started |= !status.awaits_start();
   if (is_provisional && run.knowledge.has_left_queue && !may_be_lost(status.run_id())) {
     // Only an answer that was overtaken may still show the provisional problem.
     loop_.require(status.is_queued() && status.accepted_count() == 0 && !earlier.has_left_queue &&

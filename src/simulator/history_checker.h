@@ -21,6 +21,7 @@ inline constexpr double kLongRetentionDays = 30;
 struct RunKnowledge {
   bool is_known = false;
   bool is_deleted = false;
+  bool has_started = false;
   bool has_left_queue = false;  // A queued run has replaced its provisional problem.
   int accepted_count = 0;
   pb::RunState state = pb::RUN_STATE_RUNNING;

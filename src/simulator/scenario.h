@@ -17,6 +17,7 @@ struct ScenarioOptions {
   Duration solve_duration = std::chrono::seconds(2);
   uint64_t seed = 1;
   int solve_slot_count = 1;
+  int max_started_run_count = 0;
 };
 
 // Setting the environment variable PARAREAL_SIMULATOR_LOG prints the event log.

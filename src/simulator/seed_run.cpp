@@ -25,6 +25,9 @@ ClusterOptions draw_cluster_options(uint64_t seed, std::FILE* log_file) {
   options.network.jitter = random.draw_skewed_duration(20ms, 8);
   // A state of the test model has 32 bytes.
   options.network.blob_byte_duration_s = to_seconds(random.draw_skewed_duration(200ms, 8)) / 32;
+  // The workload has a few runs at a time, so only such limits make it use the queue.
+  if (random.draw_boolean(0.3))
+    options.max_started_run_count = static_cast<int>(random.draw_integer(1, 2));
   return options;
 }
 

@@ -14,6 +14,7 @@ struct ClusterOptions {
   std::FILE* log_file = nullptr;
   Duration heartbeat_interval = std::chrono::seconds(1);
   NetworkConditions network = {};
+  int max_started_run_count = 0;
 };
 
 struct NodeOptions {

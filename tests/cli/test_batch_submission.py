@@ -12,6 +12,7 @@ from support import faults
 from support.harness import Client, format_toml, poll_until, wait_until, write_job
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.netcdf_files import make_dataset, make_input
+from support.run_records import restart_with_keys
 
 
 @pytest.fixture
@@ -52,12 +53,13 @@ def test_batch_that_exceeds_the_unreserved_space_creates_no_run(start_cluster, m
 
 def test_batch_that_exceeds_the_active_run_limit_creates_no_run(start_cluster, make_job):
     cluster = start_cluster(2)
+    restart_with_keys(cluster, max_active_runs=256)
     path = make_job(
         slices=1, cost={"mode": "sleep", "step_cost_us": 1e7}, model={"name": "cooling"}
     )
     client = cluster.make_client(0)
     client.submit(path)
-    assert "the limit is 256" in client.run("submit", *[path] * 256, exit_code=2).stderr
+    assert "max_active_runs=256" in client.run("submit", *[path] * 256, exit_code=2).stderr
     assert len(cluster.read_json("list")["runs"]) == 1
 
 

@@ -5,7 +5,14 @@ from support.scenarios import submit_to_node
 
 DAY_S = 86400
 SHORT_JOB = {"steps": 2, "slices": 1, "splitting": False, "model": {"grid": [6, 4, 1]}}
-MAX_ACTIVE_RUN_COUNT = 256
+
+
+def restart_with_keys(cluster, **keys):
+    """Sets keys of every node's configuration."""
+    cluster.stop_nodes()
+    for node_index in range(len(cluster.nodes)):
+        cluster.configure_node(node_index, **keys)
+    cluster.start_nodes()
 
 
 def submit_runs(cluster, retention_days):

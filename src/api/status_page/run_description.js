@@ -36,6 +36,9 @@ export function describeProgress(run, findRun) {
     const firstIndex = run.accepted_count - run.recomputing_slice_count;
     return [`Recomputing ${quantity}, from slice ${firstIndex}.`];
   }
+  if (run.state === "queued" && !run.awaits_predecessor) {
+    return [run.queue_position ? `Number ${run.queue_position} in the queue.` : "Queued."];
+  }
   if (run.state === "queued") {
     const predecessorId = run.predecessor_run_id;
     const label = findRun(predecessorId)?.name || predecessorId;

@@ -173,7 +173,7 @@ struct RunCommand {
       job_indexes.push_back(job_index);
       ReadOptions& options = read_options.emplace_back();
       // The problem of a run that has not started is provisional.
-      if (status.at("state") != "queued" && !status.value("awaits_cpu_class", false))
+      if (!status.value("awaits_predecessor", false) && !status.value("awaits_cpu_class", false))
         options.problem_sha256 = status.at("problem_sha256");
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));

@@ -98,9 +98,11 @@ std::string format_status(const json& status) {
                         status["retried_run_id"].get<std::string>(),
                         status.value("reused_slice_count", 0));
   }
+  if (status.contains("queue_position"))
+    text += fmt::format("\nposition {} in the queue", status["queue_position"].get<int>());
   if (status.value("held", false)) {
     text += "\nwaits for `parareal release`";
-  } else if (status.at("state") == "queued") {
+  } else if (status.value("awaits_predecessor", false)) {
     text += "\nwaits for run " + status.at("predecessor_run_id").get<std::string>();
     if (status.contains("predecessor_name"))
       text += fmt::format(" ({})", status["predecessor_name"].get<std::string>());

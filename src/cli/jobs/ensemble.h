@@ -10,7 +10,7 @@
 
 namespace parareal::cli {
 
-inline constexpr int kMaxMemberCount = kMaxActiveRunCount;
+inline constexpr int kMaxMemberCount = kMaxUnfinishedRunCount;
 
 // Member m is variants[m % variants.size()] with perturbations[m / variants.size()], so more
 // perturbations leave the existing members unchanged.

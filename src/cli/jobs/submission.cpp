@@ -134,12 +134,14 @@ Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> job
   const int64_t storage_bytes = *needed_bytes;
   const Result<json> cluster = client.call("GET", "/v1/cluster");
   RETURN_IF_ERROR(cluster);
+  const int active_limit = cluster->value("active_run_limit", kMaxUnfinishedRunCount);
   if (const int64_t active_count = cluster->value("active_run_count", int64_t{0});
-      !indexes.empty() && active_count + std::ssize(indexes) > kMaxActiveRunCount) {
+      !indexes.empty() && active_count + std::ssize(indexes) > active_limit) {
     return make_error(
         ErrorCode::kResourceExhausted,
-        "the cluster has {} active runs, and the batch has {} new ones; the limit is {}",
-        active_count, indexes.size(), kMaxActiveRunCount);
+        "the cluster has {} started or queued runs, and the batch has {} new ones; the limit is "
+        "max_active_runs={}",
+        active_count, indexes.size(), active_limit);
   }
   const int64_t reserved_bytes = cluster->value("reserved_disk_bytes", int64_t{0});
   int64_t free_bytes = 0;

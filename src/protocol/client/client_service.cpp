@@ -75,14 +75,15 @@ bool needs_draining_nodes(const NodeContext& context) {
 
 ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
                              BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
-                             RunLister& lister)
+                             RunLister& lister, RunQueue& queue)
     : context_(context),
       gossip_(gossip),
       blobs_(blobs),
       exchange_(exchange),
       copies_(copies),
       loads_(loads),
-      lister_(lister) {
+      lister_(lister),
+      queue_(queue) {
   serve_blob_searches(context, blobs);
   serve_registered_model_votes(context);
   context.messenger.set_handler(pb::Envelope::kProxiedRequest,
@@ -111,7 +112,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return submit_with_references(
           context_, request.submit(),
           [this, request](ResponseHandler respond) {
-            submit_job(context_, blobs_, loads_, reservations_, request, std::move(respond));
+            submit_job(context_, blobs_, loads_, queue_, request, std::move(respond));
           },
           handler);
     case pb::ClientRequest::kDataSet:
@@ -374,7 +375,8 @@ pb::ClientResponse ClientService::describe_cluster() {
   response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
   response.mutable_cluster()->set_cluster_id(format_cluster_id(gossip_.get_cluster_id()));
   response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
-  response.mutable_cluster()->set_active_run_count(reservations_.count_active_runs());
+  const pb::QueueStatus& queue = *response.mutable_cluster()->mutable_queue() = queue_.get_status();
+  response.mutable_cluster()->set_active_run_count(queue.started_count() + queue.queued_count());
   response.mutable_cluster()->set_reserved_disk_bytes(count_reserved_disk_bytes(context_));
   std::vector<const pb::Member*> members = context_.membership.get_nodes();
   for (const auto& [name, member] : context_.membership.get_table().get_entries()) {

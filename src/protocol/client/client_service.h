@@ -8,7 +8,6 @@
 #include "protocol/client/delivery_listing.h"
 #include "protocol/client/mode_change.h"
 #include "protocol/client/run_listing.h"
-#include "protocol/client/run_reservations.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/slices/blob_restorer.h"
@@ -19,7 +18,7 @@ class ClientService {
  public:
   ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
                 BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
-                RunLister& lister);
+                RunLister& lister, RunQueue& queue);
 
   // `handler` runs once, perhaps before the function returns.
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
@@ -42,7 +41,7 @@ class ClientService {
   BlobRestorer& copies_;
   const LoadTable& loads_;
   RunLister& lister_;
-  RunReservations reservations_{context_};
+  RunQueue& queue_;
   ModeChanger modes_{context_};
   DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
   DeliveryLister deliveries_{context_};

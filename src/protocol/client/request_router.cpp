@@ -16,6 +16,7 @@ namespace {
 
 // The next holder is asked as well if one has not answered by then, since it may be paused.
 constexpr Intervals kHedgeDelay{1.5};
+constexpr Intervals kReadHedgeDelay{0.5};  // Concurrent reads do not compete, as changes do.
 constexpr Intervals kRequestTimeout{kQuorumTimeout.count + 1};
 
 pb::ClientResponse answer_for_lost_record(NodeContext& context, pb::RunSummary summary,
@@ -53,6 +54,8 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
         started_at_(context.runtime.get_time()) {
     *message_.mutable_forwarded_request() = std::move(request);
     if (std::ssize(names_) < get_quorum_size(context, summary_)) names_.clear();
+    std::ranges::stable_partition(
+        names_, [&](const std::string& name) { return !context.late_nodes.contains(name); });
   }
 
   void ask_next_holder() {
@@ -66,9 +69,14 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     const auto self = shared_from_this();
     context_.messenger.call(names_[asked_count_++], message_,
                             std::bind_front(&Forwarding::handle_reply, self), kRequestTimeout);
-    context_.messenger.start_timer(kHedgeDelay, [weak_self = weak_from_this()] {
-      if (const auto forwarding = weak_self.lock()) forwarding->ask_next_holder();
-    });
+    const pb::ClientRequest& request = message_.forwarded_request().request();
+    const bool is_read = request.has_get_run() && !request.get_run().is_long_poll() &&
+                         !request.get_run().include_activity();
+    context_.messenger.start_timer(is_read ? kReadHedgeDelay : kHedgeDelay,
+                                   [weak_self = weak_from_this()] {
+                                     if (const auto forwarding = weak_self.lock())
+                                       forwarding->ask_next_holder();
+                                   });
   }
 
  private:

@@ -30,16 +30,18 @@ pb::ClientResponse make_minority_response(const NodeContext& context, size_t rea
       context.runtime.get_name(), reached_count, context.membership.get_roster().size()));
 }
 
-// Merges the neighbours' catalogs, then collects every run's status, a bounded number at a time.
+// Merges the neighbours' catalogs, reads the runs that have no index entry, selects the page, and
+// collects its statuses, a bounded number at a time.
 // If the list may lack a run, the response's `cluster` names the nodes that did not answer. With a
 // `referenced_node_name`, only the runs of which that node stores something count.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
-  Listing(NodeContext& context, const pb::ClientRequest::ListRuns& request,
+  Listing(NodeContext& context, RunIndex& index, const pb::ClientRequest::ListRuns& request,
           const pb::RunList& own_answer, bool is_in_minority, ResponseHandler handler)
       : context_(context),
+        index_(index),
+        options_(request),
         handler_(std::move(handler)),
-        omits_ended_runs_(request.omit_ended_runs()),
         is_in_minority_(is_in_minority) {
     request_.mutable_get_run()->set_referenced_node_name(request.referenced_node_name());
     if (request.lists_data_sets()) request_.mutable_data_set()->mutable_get();
@@ -50,12 +52,13 @@ class Listing : public std::enable_shared_from_this<Listing> {
     pb::Envelope message;
     *message.mutable_run_list_query()->mutable_run_bucket_hashes() =
         context_.catalog.get_table().get_bucket_hashes();
-    asked_count_ = pending_count_ = names.size();
+    asked_count_ = names.size();
+    awaited_names_.insert(names.begin(), names.end());
     for (const std::string& name : names) {
       context_.messenger.call(
           name, message,
           await_catalog_pages(context_,
-                              std::bind_front(&Listing::merge_neighbour, shared_from_this())),
+                              std::bind_front(&Listing::merge_neighbour, shared_from_this(), name)),
           kNeighbourTimeout);
     }
     if (names.empty()) start_queries();
@@ -69,9 +72,25 @@ class Listing : public std::enable_shared_from_this<Listing> {
     bool has_same_roster;
   };
 
-  void merge_neighbour(const pb::Envelope* reply) {
+  void merge_neighbour(const std::string& name, const pb::Envelope* reply) {
+    if (awaited_names_.erase(name) == 0) return;
     if (reply && reply->has_run_list()) add_answer(reply->sender(), reply->run_list());
-    if (--pending_count_ == 0) start_queries();
+    if (!awaited_names_.empty() && !can_skip_late_nodes()) return;
+    awaited_names_.clear();
+    start_queries();
+  }
+
+  // Whether only late nodes have yet to answer, and the other answers cover every creation.
+  bool can_skip_late_nodes() const {
+    const auto is_late = [&](const std::string& name) {
+      return context_.late_nodes.contains(name);
+    };
+    if (!is_full_mesh(context_) || !options_.referenced_node_name().empty() ||
+        !std::ranges::all_of(awaited_names_, is_late)) {
+      return false;
+    }
+    const Quorum quorum = add_answers(empty_quorum_);
+    return quorum.is_met() && quorum.covers_creations();
   }
 
   void add_answer(const pb::NodeReference& sender, const pb::RunList& list) {
@@ -103,19 +122,11 @@ class Listing : public std::enable_shared_from_this<Listing> {
     if (is_in_minority_ && (!is_full_mesh(context_) || response_.has_cluster())) {
       return handler_(make_minority_response(context_, answers_.size()));
     }
-    response_.set_is_list_exhaustive(!omits_ended_runs_ &&
+    response_.set_is_list_exhaustive(!options_.omit_ended_runs() &&
                                      std::ranges::all_of(answers_, &Answer::has_same_roster) &&
                                      answers_.size() == context_.membership.get_roster().size());
-    if (omits_ended_runs_) {
-      for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
-        run_ids_.insert(run_id);
-      }
-    } else {
-      for (const auto& [run_id, summary] : context_.catalog.get_table().get_entries()) {
-        if (!summary.is_deleted() && summary.is_data_set() == request_.has_data_set())
-          run_ids_.insert(run_id);
-      }
-    }
+    for (std::string& run_id : index_.list_unindexed_runs(options_))
+      run_ids_.insert(std::move(run_id));
     advance_queries();
   }
 
@@ -162,37 +173,69 @@ class Listing : public std::enable_shared_from_this<Listing> {
                     std::bind_front(&Listing::add_run, shared_from_this(), run_id));
     }
     if (pending_count_ > 0 || !handler_) return;
+    if (!std::exchange(has_page_, true)) return read_page();
     auto& runs = *response_.mutable_runs();
+    for (pb::RunStatus& run : std::exchange(page_, {})) {
+      if (apply_record(run)) *runs.Add() = std::move(run);
+    }
     if (std::ranges::none_of(runs, &pb::RunStatus::is_unavailable)) {
       if (covers_referenced_node_) response_.clear_cluster();
     } else if (is_in_minority_) {
       // The error makes the client try a node that may reach those runs.
       return std::exchange(handler_, nullptr)(make_minority_response(context_, answers_.size()));
     }
-    std::sort(runs.pointer_begin(), runs.pointer_end(), [](const auto* first, const auto* second) {
-      return std::pair(first->submitted_at_ms(), first->run_id()) <
-             std::pair(second->submitted_at_ms(), second->run_id());
-    });
     std::exchange(handler_, nullptr)(std::move(response_));
+  }
+
+  void read_page() {
+    index_.select_page(options_, statuses_, response_);
+    page_.Swap(response_.mutable_runs());
+    for (const pb::RunStatus& run : page_) {
+      if (!options_.is_brief() && !statuses_.contains(run.run_id())) run_ids_.insert(run.run_id());
+    }
+    advance_queries();
+  }
+
+  // Replaces a brief status by that of the record, if it was read. Returns whether to list the run.
+  bool apply_record(pb::RunStatus& run) {
+    if (unknown_run_ids_.contains(run.run_id())) return false;
+    const auto status = statuses_.find(run.run_id());
+    if (status == statuses_.end()) return true;
+    if (status->second.is_unavailable()) {
+      run.set_is_unavailable(true);
+      return true;
+    }
+    // The positions of one list come from one catalog.
+    if (status->second.awaits_start()) status->second.set_queue_position(run.queue_position());
+    run = std::move(status->second);
+    return !options_.omit_ended_runs() || run.state() == pb::RUN_STATE_RUNNING;
   }
 
   void add_run(const std::string& run_id, pb::ClientResponse response) {
     --pending_count_;
-    const bool is_omitted = omits_ended_runs_ && response.run().state() != pb::RUN_STATE_RUNNING;
-    if (!is_omitted && !has_error(response, ErrorCode::kNotFound)) {
-      pb::RunStatus& run = *response_.add_runs() = std::move(*response.mutable_run());
+    if (has_error(response, ErrorCode::kNotFound)) {
+      unknown_run_ids_.insert(run_id);
+    } else {
+      pb::RunStatus& run = statuses_[run_id] = std::move(*response.mutable_run());
       run.set_run_id(run_id);
       run.set_is_unavailable(response.error_code() != 0);
+      index_.add_entry(run);
     }
     context_.runtime.defer([self = shared_from_this()] { self->advance_queries(); });
   }
 
   NodeContext& context_;
+  RunIndex& index_;
+  const pb::ClientRequest::ListRuns options_;
   ResponseHandler handler_;
-  bool omits_ended_runs_;
   bool is_in_minority_;
   pb::ClientRequest request_;
-  std::set<std::string> run_ids_;
+  std::set<std::string> awaited_names_;
+  std::set<std::string> run_ids_;  // Whose records are yet to be read.
+  std::map<std::string, pb::RunStatus> statuses_;
+  std::set<std::string> unknown_run_ids_;
+  bool has_page_ = false;
+  google::protobuf::RepeatedPtrField<pb::RunStatus> page_;
   std::vector<pb::RunSummary> undecided_runs_;
   const Quorum empty_quorum_ =
       context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
@@ -208,13 +251,15 @@ class Listing : public std::enable_shared_from_this<Listing> {
 }  // namespace
 
 RunLister::RunLister(NodeContext& context, const Neighbours& neighbours,
-                     const RecordService& records)
-    : context_(context), neighbours_(neighbours), records_(records) {
+                     const RecordService& records, RunQueue& queue)
+    : context_(context), neighbours_(neighbours), records_(records), index_(context, queue) {
   context.messenger.set_handler(pb::Envelope::kRunListQuery,
                                 std::bind_front(&RunLister::handle_query, this));
 }
 
 void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHandler handler) {
+  if (const Result<void> cursor = check_list_cursor(request.cursor()); !cursor)
+    return handler(make_error_response(cursor.error()));
   const auto roster = context_.membership.get_roster();
   const size_t live_count = std::ranges::count_if(roster, [&](const pb::Member* member) {
     return context_.membership.is_alive(member->name());
@@ -236,7 +281,7 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   } else {
     names = neighbours_.get_live_storage_names();
   }
-  std::make_shared<Listing>(context_, request, describe_unpublished_runs(), is_in_minority,
+  std::make_shared<Listing>(context_, index_, request, describe_unpublished_runs(), is_in_minority,
                             std::move(handler))
       ->ask_neighbours(names);
 }

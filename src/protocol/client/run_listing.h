@@ -1,8 +1,9 @@
-// Lists all runs. The catalog alone may lack a run that was acknowledged a moment ago, or during a
+// Lists runs. The catalog alone may lack a run that was acknowledged a moment ago, or during a
 // partition, so every list first asks the neighbours what they know.
 #pragma once
 
 #include "protocol/client/request_router.h"
+#include "protocol/client/run_index.h"
 #include "protocol/gossip/neighbours.h"
 #include "protocol/record/record_service.h"
 
@@ -10,7 +11,8 @@ namespace parareal {
 
 class RunLister {
  public:
-  RunLister(NodeContext& context, const Neighbours& neighbours, const RecordService& records);
+  RunLister(NodeContext& context, const Neighbours& neighbours, const RecordService& records,
+            RunQueue& queue);
 
   // `handler` runs once, perhaps before the function returns.
   void list_runs(const pb::ClientRequest::ListRuns& request, ResponseHandler handler);
@@ -23,6 +25,7 @@ class RunLister {
   NodeContext& context_;
   const Neighbours& neighbours_;
   const RecordService& records_;
+  RunIndex index_;
 };
 
 }  // namespace parareal

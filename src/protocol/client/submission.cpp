@@ -12,6 +12,7 @@
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/delivering_node.h"
 #include "protocol/placement/record_group.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
 #include "protocol/runs/run_directory.h"
 #include "protocol/runs/storage_estimate.h"
@@ -123,8 +124,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   return value;
 }
 
-// Reserves an active run, stores the inputs on the first holders, decides version 1, and has a
-// holder confirm it.
+// Stores the inputs on the first holders, decides version 1, and has a holder confirm it.
 class Creation : public std::enable_shared_from_this<Creation> {
  public:
   Creation(NodeContext& context, const BlobTable& blobs, const LoadTable& loads, pb::Register value,
@@ -136,19 +136,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
         request_(std::move(request)),
         handler_(std::move(handler)) {}
 
-  void start(RunReservations& reservations) {
-    reservations.reserve_run(value_.summary().run_id(),
-                             std::bind_front(&Creation::handle_reservation, shared_from_this()));
-  }
-
- private:
-  void handle_reservation(pb::ClientResponse response) {
-    if (response.error_code() != 0) return handler_(std::move(response));
+  void start() {
     distribute_inputs(context_, value_,
                       std::bind_front(&Creation::handle_inputs, shared_from_this()),
                       submission_id_);
   }
 
+ private:
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) {
       return create_record(context_, value_, request_,
@@ -244,9 +238,8 @@ Result<void> check_input_space(const Membership& membership, const LoadTable& lo
                     value.summary().holders_size(), fmt::join(full_names, ", "));
 }
 
-void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
-                RunReservations& reservations, const pb::ClientRequest& request,
-                ResponseHandler handler) {
+void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, RunQueue& queue,
+                const pb::ClientRequest& request, ResponseHandler handler) {
   const std::string run_id = compute_run_id(request.submit().request_id());
   if (context.catalog.find(run_id)) {
     route_request(context, run_id, request, std::move(handler));
@@ -258,8 +251,15 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
     return;
   }
   value->mutable_summary()->set_thinned_slice_count(request.submit().thinned_slice_count());
-  std::make_shared<Creation>(context, blobs, loads, std::move(*value), request, std::move(handler))
-      ->start(reservations);
+  const Result<bool> awaits_start = queue.begin_submission();
+  if (!awaits_start) return handler(make_error_response(awaits_start.error()));
+  value->mutable_summary()->set_awaits_start(*awaits_start);
+  update_index_entry(*value);
+  const auto respond = [&queue, handler = std::move(handler)](pb::ClientResponse response) {
+    queue.end_submission();
+    handler(std::move(response));
+  };
+  std::make_shared<Creation>(context, blobs, loads, std::move(*value), request, respond)->start();
 }
 
 }  // namespace parareal

@@ -3,8 +3,8 @@
 
 #include "protocol/blobs/blob_table.h"
 #include "protocol/client/request_router.h"
-#include "protocol/client/run_reservations.h"
 #include "protocol/gossip/load_table.h"
+#include "protocol/queue/run_queue.h"
 
 namespace parareal {
 
@@ -19,8 +19,7 @@ Result<void> check_input_space(const Membership& membership, const LoadTable& lo
                                const pb::Register& value);
 
 // `handler` runs once, perhaps before the function returns. Repeating a request is safe.
-void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
-                RunReservations& reservations, const pb::ClientRequest& request,
-                ResponseHandler handler);
+void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, RunQueue& queue,
+                const pb::ClientRequest& request, ResponseHandler handler);
 
 }  // namespace parareal

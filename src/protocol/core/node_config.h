@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/limits.h"
 #include "protocol/core/environment.h"
 
 namespace parareal {
@@ -28,6 +29,7 @@ struct NodeConfig {
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   int max_started_run_count = 0;  // 0 derives it from the cluster's solve slots.
+  int max_active_run_count = kMaxUnfinishedRunCount;
   std::string cpu_class{};
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
   int64_t input_cache_size_bytes = int64_t{1} << 30;

@@ -275,10 +275,15 @@ void Gossip::send_rumors() {
   context_.membership.get_compute_table().take_rumors(*rumors.mutable_members());
   context_.catalog.get_table().take_rumors(*rumors.mutable_runs());
   if (rumors.members().empty() && rumors.runs().empty()) return;
+  pb::Envelope compute_message = message;
+  auto& runs = *compute_message.mutable_rumors()->mutable_runs();
+  runs.erase(std::remove_if(runs.begin(), runs.end(), awaits_start), runs.end());
   for (const std::string& name : choose_rumor_recipients(rumors)) {
-    *message.mutable_recipient_retired_disk_ids() =
-        context_.membership.find(name)->retired_disk_ids();
-    context_.messenger.send(name, message);
+    const pb::Member& recipient = *context_.membership.find(name);
+    pb::Envelope& chosen = is_compute_node(recipient) ? compute_message : message;
+    if (chosen.rumors().members().empty() && chosen.rumors().runs().empty()) continue;
+    *chosen.mutable_recipient_retired_disk_ids() = recipient.retired_disk_ids();
+    context_.messenger.send(name, chosen);
   }
 }
 

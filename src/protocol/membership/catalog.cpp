@@ -19,6 +19,10 @@ bool is_active(const pb::RunSummary& summary) {
   return summary.state() == pb::RUN_STATE_RUNNING && !summary.is_deleted();
 }
 
+bool awaits_start(const pb::RunSummary& summary) {
+  return is_active(summary) && summary.awaits_start();
+}
+
 bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current) {
   const auto get_order = [](const pb::RunSummary& summary) {
     return std::tuple(summary.is_deleted(), summary.state() != pb::RUN_STATE_RUNNING,
@@ -35,7 +39,7 @@ Catalog::Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredS
     table_.restore(summary.run_id(), summary);
     if (has_ended(summary.run_id())) continue;
     active_run_ids_.insert(summary.run_id());
-    active_table_.restore(summary.run_id(), summary);
+    if (!summary.awaits_start()) active_table_.restore(summary.run_id(), summary);
   }
 }
 
@@ -43,6 +47,11 @@ bool Catalog::has_ended(const std::string& run_id) const {
   const pb::RunSummary* summary = find(run_id);
   return summary ? !is_active(*summary)
                  : runtime_.is_compute_node() && !retentions_.contains(run_id);
+}
+
+bool Catalog::is_dormant(const std::string& run_id) const {
+  const pb::RunSummary* summary = find(run_id);
+  return summary ? !is_active(*summary) || summary->awaits_start() : has_ended(run_id);
 }
 
 bool Catalog::is_deleted(const std::string& run_id) const {
@@ -70,16 +79,18 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   if (!is_valid_run_id(summary.run_id()) || summary.version() == 0) return;
   const pb::RunSummary* known = find(summary.run_id());
   if (known && !is_newer_summary(summary, *known)) return;
+  if (runtime_.is_compute_node() && awaits_start(summary)) return;
   if (runtime_.is_compute_node() && !is_active(summary)) {
     if (!known && !retentions_.contains(summary.run_id())) return;
     // The summary stays for a while, to correct the nodes that miss its rumor.
     if (known && is_active(*known))
       retentions_[summary.run_id()] = {runtime_.get_time(), runtime_.get_time()};
   }
-  const bool has_same_state =
-      known && known->state() == summary.state() && known->is_deleted() == summary.is_deleted();
+  const bool has_same_state = known && known->state() == summary.state() &&
+                              known->is_deleted() == summary.is_deleted() &&
+                              known->awaits_start() == summary.awaits_start();
   table_.put(summary.run_id(), summary, is_rumor);
-  if (is_active(summary)) {
+  if (is_active(summary) && !summary.awaits_start()) {
     active_table_.restore(summary.run_id(), summary);
   } else {
     active_table_.erase(summary.run_id());

@@ -1,6 +1,6 @@
 // The summary of every run. A summary enters only once a majority of the run's holders has it.
 //
-// A compute node has only the summaries of the active runs, and of the ended runs that it has used
+// A compute node has only the summaries of the started runs, and of the ended runs that it has used
 // recently. Every other run counts as ended there.
 #pragma once
 
@@ -17,6 +17,8 @@ namespace parareal {
 inline constexpr const char* kRunKeyPrefix = "run/";
 
 bool is_active(const pb::RunSummary& summary);
+// An active run is either in the queue or started.
+bool awaits_start(const pb::RunSummary& summary);
 // Whether `candidate` supersedes `current`. A tombstone supersedes every other summary.
 bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current);
 
@@ -28,6 +30,7 @@ class Catalog {
   Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
 
   GossipTable<pb::RunSummary>& get_table() { return table_; }
+  // The started runs.
   const GossipTable<pb::RunSummary>& get_active_table() const { return active_table_; }
   const pb::RunSummary* find(const std::string& run_id) const { return table_.find(run_id); }
   // On a storage node, these are false for an unknown run.
@@ -38,10 +41,12 @@ class Catalog {
   bool has_released_checkpoints(const std::string& run_id) const;
   // 0 for an unknown or deleted run.
   int get_thinned_slice_count(const std::string& run_id) const;
+  // Whether the run has ended or awaits its start. Its record then needs no ticks.
+  bool is_dormant(const std::string& run_id) const;
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 
-  // `listener` is called when a run appears, ends or is deleted, but not when its holders change.
+  // `listener` is called when a run appears, starts, ends or is deleted, but for no other change.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   // `listener` is called for every change of a summary.
   void add_summary_listener(Listener listener) {

@@ -14,7 +14,7 @@ constexpr Intervals kBlobRouteCheckPeriod{10};
 bool is_quorum_call(const pb::Envelope& message) {
   return message.has_vote_request() || message.has_record_sync() || message.has_handover_query() ||
          message.has_mode_exchange() || message.has_departure_query() ||
-         message.has_run_list_query() || message.has_run_reservation_request();
+         message.has_run_list_query();
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/proposal.h"
 #include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
@@ -53,7 +54,10 @@ void announce_holder_disks(Membership& membership, const pb::RunSummary& summary
 // Empty unless the run waits only for a CPU class, and can get one now.
 std::string find_due_cpu_class(const Membership& membership, const pb::Register& value) {
   const pb::Job& job = value.definition().job();
-  if (value.summary().state() != pb::RUN_STATE_RUNNING || job.awaits_predecessor()) return {};
+  if (value.summary().state() != pb::RUN_STATE_RUNNING || job.awaits_predecessor() ||
+      value.summary().awaits_start()) {
+    return {};
+  }
   return choose_cpu_class(membership, job.problem());
 }
 
@@ -169,7 +173,7 @@ void RecordReplica::handle_tick() {
   if (maintained_at_ != kDistantPast && context_.runtime.has_elapsed(maintained_at_, kCallTimeout))
     prompted_at_ = context_.runtime.get_time();
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
-  if (is_retry_due && (inputs_.is_copying() || !context_.catalog.has_ended(state_.get_run_id()))) {
+  if (is_retry_due && (inputs_.is_copying() || !is_dormant())) {
     inputs_.request_missing_inputs();
   }
   if (is_retry_due || has_view_changed || !sync_.is_idle() || !decisions_.empty()) advance();
@@ -178,10 +182,18 @@ void RecordReplica::handle_tick() {
 void RecordReplica::start_maintenance() {
   repeated_decision_version_ = 0;
   was_copying_at_admission_ = is_copying(is_acting_holder());
-  if (!inputs_.is_copying() && context_.catalog.has_ended(state_.get_run_id())) {
+  if (!inputs_.is_copying() && is_dormant()) {
     inputs_.request_missing_inputs();
   }
   advance();
+}
+
+bool RecordReplica::is_dormant() const {
+  // A retry imports its slices at once, since its source may be deleted while it is queued.
+  const bool is_importing =
+      state_.get_summary().awaits_start() && !context_.catalog.has_ended(state_.get_run_id()) &&
+      state_.get_saved_count() < state_.get_job().retry_source().reused_slice_count();
+  return context_.catalog.is_dormant(state_.get_run_id()) && !is_importing;
 }
 
 bool RecordReplica::has_pending_requests() const {
@@ -201,8 +213,7 @@ void RecordReplica::advance() {
   announce_holder_disks(context_.membership, state_.get_summary());
   // First, since all background work depends on it.
   sync_.check_catch_up();
-  const bool may_maintain = !context_.catalog.has_ended(state_.get_run_id()) ||
-                            maintenance_.is_admitted(state_.get_run_id());
+  const bool may_maintain = !is_dormant() || maintenance_.is_admitted(state_.get_run_id());
   const pb::RunSummary& summary = state_.get_summary();
   if (std::exchange(thinned_count_, summary.thinned_slice_count()) != summary.thinned_slice_count())
     thinned_at_ = context_.runtime.get_time();
@@ -212,7 +223,8 @@ void RecordReplica::advance() {
   if (exists && count_surviving_holders(context_.membership, summary) == 0) {
     context_.catalog.merge(summary, /*is_rumor=*/true);
   }
-  if (exists && may_maintain && summary.state() == pb::RUN_STATE_RUNNING) {
+  if (exists && may_maintain && summary.state() == pb::RUN_STATE_RUNNING &&
+      !summary.awaits_start()) {
     check_model_version(is_acting);
   }
   if (!sync_.is_calling() && std::exchange(awaits_late_replies_, false)) {
@@ -235,10 +247,7 @@ void RecordReplica::advance() {
   importer_.advance(is_acting);
   if (is_acting && !summary.is_deleted()) {
     if (sync_.is_caught_up() && (may_maintain || !repair_.is_idle())) {
-      repair_.advance([this] {
-        return !context_.catalog.has_ended(state_.get_run_id()) ||
-               maintenance_.reserve_recomputation();
-      });
+      repair_.advance([this] { return !is_dormant() || maintenance_.reserve_recomputation(); });
     }
     // A pending change of the holders may provide the copy.
     if (may_maintain && decisions_.empty()) inputs_.request_spare_copies();
@@ -253,7 +262,7 @@ void RecordReplica::advance() {
 
 void RecordReplica::update_schedule(bool is_acting) {
   const std::string& run_id = state_.get_run_id();
-  if (!context_.catalog.has_ended(run_id)) {
+  if (!is_dormant()) {
     maintenance_.release(run_id, /*should_retry=*/false);
     // A creation may stay undecided forever, and only a message advances it.
     const bool is_idle = !is_created(state_.get_summary()) && !context_.catalog.find(run_id) &&
@@ -375,6 +384,7 @@ void RecordReplica::advance_decision() {
           "run_id={} would be complete with saved_count={} of {}", state_.get_run_id(),
           state_.get_saved_count(), state_.get_slices().size());
     value.mutable_summary()->set_version(value.summary().version() + 1);
+    update_index_entry(value);
     highest_round_ = std::max(highest_round_, state_.get_acceptor().promised().round());
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,
                      guard_.wrap(handle_outcome));
@@ -532,6 +542,7 @@ void RecordReplica::request_start() {
 }
 
 void RecordReplica::prompt_frontier() {
+  if (state_.get_summary().awaits_start()) return;
   if (state_.get_job().awaits_predecessor()) return request_start();
   if (needs_cpu_class(state_.get_job().problem())) return;
   if (is_held(state_.get_summary()) || importer_.is_advancing()) {

@@ -67,6 +67,8 @@ class RecordReplica {
   void commit_batch_if_due();
   void advance();
   bool is_acting_holder() const;
+  // Whether the record's background work needs an admission to the MaintenanceQueue.
+  bool is_dormant() const;
   bool is_copying(bool is_acting) const;
   // Also includes recomputations and postponed copies.
   bool is_repairing(bool is_acting) const;

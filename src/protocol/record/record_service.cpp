@@ -13,6 +13,8 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kActivityTimeout{1};
+// Each live holder leaves a start to those before it for this long.
+constexpr Intervals kStartHedgeDelay{1.5};
 
 // The version that decides the outcome keeps the holders.
 bool has_first_holders(const pb::RunSummary& summary) {
@@ -35,8 +37,8 @@ void add_saved_slices(const RecordState& state, const pb::Envelope& query,
 }  // namespace
 
 RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs,
-                             BlobRestorer& copies, const StoredState& stored_state)
-    : context_(context), blobs_(blobs), copies_(copies) {
+                             BlobRestorer& copies, RunQueue& queue, const StoredState& stored_state)
+    : context_(context), blobs_(blobs), copies_(copies), queue_(queue) {
   erase_orphaned_slices(context.metadata, stored_state);
   for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
     if (!is_valid_register(stored.decided(), stored.decided().summary().run_id())) continue;
@@ -68,11 +70,14 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     const std::string& run_id = summary.run_id();
     if (unpublished_run_ids_.erase(run_id) > 0) ticks_.resume(run_id);
     if (lacks_register(run_id)) return request_register(run_id);
-    if (replicas_.contains(run_id)) maintenance_.enqueue(run_id);
+    if (!replicas_.contains(run_id)) return;
+    maintenance_.enqueue(run_id);
+    if (!context_.catalog.is_dormant(run_id)) ticks_.resume(run_id);
   });
   for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
     if (lacks_register(run_id)) request_register(run_id);
   }
+  queue.set_start_handler(std::bind_front(&RecordService::start_due_run, this));
   runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
 }
 
@@ -134,16 +139,16 @@ void RecordService::handle_tick() {
   if (ticks_.take_invalidation()) {
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
     for (const auto& [run_id, replica] : replicas_) {
-      if (context_.catalog.has_ended(run_id)) maintenance_.enqueue(run_id);
+      if (context_.catalog.is_dormant(run_id)) maintenance_.enqueue(run_id);
     }
   }
   for (const std::string& run_id : ticks_.get_run_ids()) {
     if (!erase_if_expired(run_id)) replicas_.at(run_id)->handle_tick();
   }
-  // The number of active runs is limited, so they need not wait in the queue.
+  // The number of started runs is limited, so they need not wait in the queue.
   if (context_.is_ready &&
       context_.runtime.restart_if_elapsed(active_runs_checked_at_, kRetryPeriod)) {
-    for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
+    for (const auto& [run_id, summary] : context_.catalog.get_active_table().get_entries()) {
       if (lacks_register(run_id)) fetch_register(run_id);
     }
     check_old_disk_recovery();
@@ -170,6 +175,22 @@ bool RecordService::erase_if_expired(const std::string& run_id) {
   maintenance_.set_calling(run_id, /*is_calling=*/false);
   maintenance_.release(run_id, /*should_retry=*/false);
   return true;
+}
+
+void RecordService::start_due_run(const std::string& run_id, Instant due_at) {
+  const std::vector<std::string> names =
+      get_live_holder_names(context_.membership, context_.catalog.find(run_id)->holders());
+  const auto own_name = std::ranges::find(names, context_.runtime.get_name());
+  const auto holder_index = static_cast<double>(own_name - names.begin());
+  if (own_name == names.end() ||
+      !context_.runtime.has_elapsed(due_at, {holder_index * kStartHedgeDelay.count})) {
+    return;
+  }
+  if (lacks_register(run_id)) return fetch_register(run_id);
+  RecordReplica* replica = find_replica(run_id);
+  if (!replica || !starting_run_ids_.insert(run_id).second) return;
+  replica->decide([](pb::Register& value, int64_t) { return start_run(value); },
+                  [this, run_id](std::optional<int>) { starting_run_ids_.erase(run_id); });
 }
 
 void RecordService::maintain_record(const std::string& run_id) {
@@ -373,6 +394,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
     if (request.has_data_set()) return send_response(caller, std::move(response));
     if (response.has_run()) {
+      queue_.describe_position(*response.mutable_run());
       describe_delivery(context_.membership, replica->get_state().get_register(),
                         replica->get_delivery_report(), *response.mutable_run());
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
@@ -386,7 +408,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     }
     if (request.get_run().include_activity() && response.has_run() &&
         response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&
-        !response.run().control().is_held() && *saved_count < response.run().slice_count()) {
+        !response.run().awaits_start() && !response.run().control().is_held() &&
+        *saved_count < response.run().slice_count()) {
       add_activity(replica->get_state(), caller, std::move(response));
     } else {
       send_response(caller, std::move(response));

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/queue/run_queue.h"
 #include "protocol/record/record_replica.h"
 #include "protocol/record/record_verifier.h"
 
@@ -14,7 +15,7 @@ namespace parareal {
 class RecordService {
  public:
   RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs, BlobRestorer& copies,
-                const StoredState& stored_state);
+                RunQueue& queue, const StoredState& stored_state);
 
   size_t get_record_count() const { return replicas_.size(); }
   size_t get_active_record_count() const;
@@ -42,6 +43,7 @@ class RecordService {
   // Erases the replica if it has expired, and returns whether it had.
   bool erase_if_expired(const std::string& run_id);
   void check_old_disk_recovery();
+  void start_due_run(const std::string& run_id, Instant due_at);
   void maintain_record(const std::string& run_id);
   // Whether the catalog names this disk as a holder of a register that it lacks.
   bool lacks_register(const std::string& run_id);
@@ -63,10 +65,12 @@ class RecordService {
   NodeContext& context_;
   BlobTable& blobs_;
   BlobRestorer& copies_;
+  RunQueue& queue_;
   TickSchedule ticks_{context_};
   MaintenanceQueue maintenance_{context_, std::bind_front(&RecordService::maintain_record, this)};
   RecordVerifier verifier_{context_, std::bind_front(&RecordService::load_replica, this)};
   std::set<std::string> fetching_run_ids_;
+  std::set<std::string> starting_run_ids_;
   std::set<std::string> unpublished_run_ids_;  // Of the replicas that are not in the catalog.
   // The runs whose registers this node lacked during its catch-up. An old disk may have lost them.
   std::set<std::string> recovered_run_ids_;

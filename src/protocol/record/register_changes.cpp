@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/catalog.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/record/job_identity.h"
 #include "scheme/selection/model_id.h"
 
@@ -11,8 +13,15 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure) {
   if (value.summary().state() != pb::RUN_STATE_RUNNING) return false;
   value.mutable_summary()->set_state(state);
+  value.mutable_summary()->clear_awaits_start();
   value.set_finished_at_ms(std::max(wall_time_ms, value.definition().submitted_at_ms()));
   if (state == pb::RUN_STATE_FAILED) *value.mutable_failure() = failure;
+  return true;
+}
+
+bool start_run(pb::Register& value) {
+  if (!awaits_start(value.summary()) || is_held(value.summary())) return false;
+  value.mutable_summary()->clear_awaits_start();
   return true;
 }
 

@@ -11,7 +11,10 @@ namespace parareal {
 bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure = {});
 
-// Changes only a queued run, so the first of several requests wins.
+// Takes a run out of the queue, unless it is held.
+bool start_run(pb::Register& value);
+
+// Changes only a run that awaits its predecessor, so the first of several requests wins.
 bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& request,
                  int64_t wall_time_ms);
 

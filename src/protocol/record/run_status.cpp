@@ -11,6 +11,7 @@
 #include "protocol/placement/delivering_node.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/slices/slice_replicator.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
@@ -103,6 +104,8 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_predecessor_run_id(job.predecessor_run_id());
   *status.mutable_data_set_ids() = job.data_set_ids();
   status.set_is_queued(job.awaits_predecessor() && status.state() == pb::RUN_STATE_RUNNING);
+  status.set_awaits_start(awaits_start(value.summary()));
+  *status.mutable_index_entry() = make_index_entry(value.definition());
   if (value.has_failure()) *status.mutable_failure() = value.failure();
   status.set_submitted_at_ms(value.definition().submitted_at_ms());
   status.set_finished_at_ms(value.finished_at_ms());

@@ -332,7 +332,7 @@ TEST_F(RecordQuorumTest, OldDisksOfOneDomainDoNotForgetARunInALargeCluster) {
     if (is_restored) {
       return !informed_indexes.contains(message.source_index) || envelope.has_heartbeat();
     }
-    if (envelope.run_id().empty() || envelope.has_run_reservation_request()) return true;
+    if (envelope.run_id().empty()) return true;
     if (message.destination_index % 3 == 2) return false;
     if (envelope.has_vote_request() && message.destination_index % 3 == 0) {
       informed_indexes.insert({0, message.destination_index});

@@ -1,49 +1,13 @@
-// The limit on active runs, and the cost of ended ones.
+// The cost of ended runs.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "common/limits.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
 namespace {
 
 using namespace std::chrono_literals;
-
-TEST(RunCountTest, ConcurrentSubmissionsFillTheLimitExactly) {
-  Scenario scenario(
-      {.node_count = 3, .problem = {.step_count = 10, .slice_count = 1}, .solve_duration = 1h});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  constexpr int kExcessCount = 30;
-  std::vector<std::string> run_ids;
-  int refusal_count = 0;
-  for (int index = 0; index < kMaxActiveRunCount + kExcessCount; ++index) {
-    cluster.send_request(scenario.get_node(index % 3),
-                         make_submit_request(fmt::format("run-{}", index), scenario.get_job()),
-                         [&](const pb::ClientResponse& response) {
-                           if (response.has_run()) run_ids.push_back(response.run().run_id());
-                           refusal_count += has_error(response, ErrorCode::kResourceExhausted);
-                         });
-  }
-  scenario.get_loop().run_for(5s);
-  ASSERT_EQ(run_ids.size(), kMaxActiveRunCount);
-  EXPECT_EQ(refusal_count, kExcessCount);
-
-  cluster.execute_request(make_cancel_request(run_ids.front()));
-  scenario.get_loop().run_for(1s);
-  EXPECT_TRUE(cluster.execute_request(make_submit_request("next", scenario.get_job())).has_run());
-  EXPECT_EQ(scenario.get_violation(), "");
-}
-
-TEST(RunCountTest, SubmissionSucceedsWhileTheReservingNodeIsSilent) {
-  Scenario scenario;
-  scenario.get_node(0).crash(CrashKind::kPowerLoss);
-  scenario.get_cluster().send_request(scenario.get_node(1),
-                                      make_submit_request("unreserved", scenario.get_job()),
-                                      [](const pb::ClientResponse&) {});
-  const pb::ClientRequest request = make_submit_request("reserved", scenario.get_job());
-  EXPECT_TRUE(scenario.get_cluster().execute_request(scenario.get_node(1), request).has_run());
-}
 
 TEST(RunCountTest, ListOfActiveRunsSendsNoMessageAboutAnEndedRun) {
   Scenario scenario;

@@ -1,0 +1,106 @@
+#include "protocol/queue/index_entry.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "protocol/membership/catalog.h"
+#include "protocol/membership/run_control.h"
+
+namespace parareal {
+namespace {
+
+// The order of magnitude of one explicit step.
+constexpr double kStepTimeUsPerStateByte = 1e-3;
+
+// Keeps what is_equipped and find_version_failure read.
+pb::Problem extract_requirements(const pb::Problem& problem) {
+  pb::Problem requirements;
+  pb::ModelSpecification& model = *requirements.mutable_model() = problem.model();
+  model.clear_parameters();
+  model.clear_inputs();
+  model.clear_optional_keys();
+  if (model.has_bundle()) model.mutable_bundle()->clear_blobs();
+  requirements.mutable_scheme()->set_version(problem.scheme().version());
+  requirements.set_cpu_class(problem.cpu_class());
+  requirements.set_slots_per_solve(problem.slots_per_solve());
+  requirements.set_state_size_bytes(problem.state_size_bytes());
+  return requirements;
+}
+
+}  // namespace
+
+double compute_nominal_work(const pb::Job& job) {
+  const pb::Problem& problem = job.problem();
+  return static_cast<double>(problem.step_count()) *
+         std::max(job.step_cost_us(),
+                  kStepTimeUsPerStateByte * static_cast<double>(problem.state_size_bytes()));
+}
+
+pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition) {
+  const pb::Job& job = definition.job();
+  pb::RunIndexEntry entry;
+  entry.set_name(job.name());
+  entry.set_owner(job.owner());
+  entry.set_priority(job.priority());
+  entry.set_deadline_at_ms(job.deadline_at_ms());
+  entry.set_is_deadline_infeasible(job.is_deadline_infeasible());
+  entry.set_submitted_at_ms(definition.submitted_at_ms());
+  if (job.has_ensemble()) {
+    *entry.mutable_ensemble() = job.ensemble();
+    entry.mutable_ensemble()->clear_settings_json();
+  }
+  if (job.has_retry_source()) *entry.mutable_retry_source() = job.retry_source();
+  entry.set_predecessor_run_id(job.predecessor_run_id());
+  entry.set_awaits_predecessor(job.awaits_predecessor());
+  return entry;
+}
+
+void update_index_entry(pb::Register& value) {
+  pb::RunSummary& summary = *value.mutable_summary();
+  if (summary.is_deleted() || summary.is_data_set()) return summary.clear_index_entry();
+  pb::RunIndexEntry& entry = *summary.mutable_index_entry() = make_index_entry(value.definition());
+  if (!is_active(summary)) return entry.clear_awaits_predecessor();
+  const pb::Job& job = value.definition().job();
+  entry.set_requirements(extract_requirements(job.problem()).SerializeAsString());
+  entry.set_nominal_work(static_cast<float>(compute_nominal_work(job)));
+}
+
+pb::Priority get_priority(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
+  return summary.control().has_priority() ? summary.control().priority() : entry.priority();
+}
+
+int64_t get_deadline_at_ms(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
+  return summary.control().has_deadline_at_ms() ? summary.control().deadline_at_ms()
+                                                : entry.deadline_at_ms();
+}
+
+bool is_deadline_infeasible(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
+  return entry.is_deadline_infeasible() && !summary.control().has_deadline_at_ms();
+}
+
+std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
+  if (is_held(summary)) return "held";
+  if (is_active(summary) && (summary.awaits_start() || entry.awaits_predecessor())) return "queued";
+  return kRunStateNames[pb::RunState_IsValid(summary.state()) ? summary.state()
+                                                              : pb::RUN_STATE_FAILED];
+}
+
+bool matches_filter(const pb::RunFilter& filter, const std::string& run_id,
+                    const pb::RunIndexEntry& entry) {
+  return run_id.starts_with(filter.run_id_prefix()) &&
+         (!filter.has_owner() || filter.owner() == entry.owner()) &&
+         (filter.ensemble().empty() || filter.ensemble() == entry.ensemble().ensemble_id() ||
+          filter.ensemble() == entry.ensemble().ensemble_name()) &&
+         (filter.predecessor_run_id().empty() ||
+          filter.predecessor_run_id() == entry.predecessor_run_id()) &&
+         (filter.name_glob().empty() ||
+          fnmatch(filter.name_glob().c_str(), entry.name().c_str(), 0) == 0);
+}
+
+bool matches_state(const pb::RunFilter& filter, std::string_view state_name) {
+  return filter.states().empty() || std::ranges::count(filter.states(), state_name) > 0 ||
+         (state_name == "held" && matches_state(filter, "queued"));
+}
+
+}  // namespace parareal

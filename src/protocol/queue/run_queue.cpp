@@ -1,0 +1,226 @@
+#include "protocol/queue/run_queue.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "protocol/core/hashing.h"
+#include "protocol/core/task_properties.h"
+#include "protocol/membership/run_control.h"
+#include "protocol/placement/model_versions.h"
+#include "protocol/placement/placement.h"
+#include "protocol/queue/index_entry.h"
+
+namespace parareal {
+namespace {
+
+// An update takes time in proportion to the active runs, and so does the pause after it.
+constexpr Intervals kUpdateDelayPerRun{2e-5};
+constexpr Intervals kMinUpdateDelay{0.01};
+constexpr StartPool kBlockedPool{.id = 0, .limit = 0};
+constexpr StartPool kWholeCluster{.id = 1, .limit = std::numeric_limits<int>::max() / 2};
+
+bool has_surviving_holder(const Membership& membership, const pb::RunSummary& summary) {
+  return std::ranges::any_of(summary.holders(),
+                             [&](const auto& holder) { return !membership.is_retired(holder); });
+}
+
+// Whether most of the holders that are not retired are alive.
+bool can_change_register(const Membership& membership, const pb::RunSummary& summary) {
+  int margin = 0;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (!membership.is_retired(holder)) margin += membership.is_alive(holder) ? 1 : -1;
+  }
+  return margin > 0;
+}
+
+int count_queued_runs(const Catalog& catalog) {
+  return static_cast<int>(catalog.get_active_run_ids().size() -
+                          catalog.get_active_table().get_entries().size());
+}
+
+Intervals get_update_delay(const Catalog& catalog) {
+  return {kMinUpdateDelay.count +
+          kUpdateDelayPerRun.count * static_cast<double>(catalog.get_active_run_ids().size())};
+}
+
+}  // namespace
+
+int64_t count_reserved_disk_bytes(const NodeContext& context) {
+  int64_t size_bytes = 0;
+  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *context.catalog.find(run_id);
+    if (has_surviving_holder(context.membership, summary)) size_bytes += summary.storage_bytes();
+  }
+  return size_bytes;
+}
+
+RunQueue::RunQueue(NodeContext& context) : context_(context) {
+  context.catalog.add_summary_listener([this](const pb::RunSummary&) {
+    is_stale_ = true;
+    update_call_.request();
+  });
+}
+
+Result<bool> RunQueue::begin_submission() {
+  const pb::QueueStatus status = get_status();
+  const int active_count = status.queued_count() + status.started_count() + submission_count_;
+  if (active_count >= status.active_limit()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the cluster has {} started or queued runs; the limit is max_active_runs={}",
+                      active_count, status.active_limit());
+  }
+  ++submission_count_;
+  return active_count >= status.started_limit();
+}
+
+pb::QueueStatus RunQueue::get_status() const {
+  pb::QueueStatus status;
+  status.set_queued_count(count_queued_runs(context_.catalog));
+  status.set_started_count(
+      static_cast<int>(context_.catalog.get_active_table().get_entries().size()));
+  status.set_started_limit(get_started_limit());
+  status.set_active_limit(context_.runtime.get_config().max_active_run_count);
+  return status;
+}
+
+std::vector<std::string> RunQueue::list_first_runs(int count) {
+  update_if_stale();
+  std::vector<std::string> run_ids;
+  for (const int index : position_indexes_ | std::views::take(std::max(count, 0)))
+    run_ids.push_back(positions_[index].run_id);
+  return run_ids;
+}
+
+void RunQueue::describe_position(pb::RunStatus& status) const {
+  if (!status.awaits_start()) return;
+  const auto position =
+      std::ranges::lower_bound(positions_, status.run_id(), {}, &Position::run_id);
+  if (position == positions_.end() || position->run_id != status.run_id()) return;
+  status.set_queue_position(position->rank);
+  status.set_nominal_work_ahead(position->nominal_work_ahead);
+}
+
+void RunQueue::handle_tick() {
+  if (view_version_ != context_.membership.get_view_version() || !due_times_.empty())
+    is_stale_ = true;
+  update_if_stale();
+}
+
+int RunQueue::get_started_limit() const {
+  if (const int count = context_.runtime.get_config().max_started_run_count; count > 0)
+    return count;
+  int slot_count = 0;
+  for (const pb::Member* member : context_.membership.get_nodes()) {
+    if (context_.membership.is_eligible(member->name()))
+      slot_count += member->process().solve_slot_count();
+  }
+  return compute_started_limit(slot_count);
+}
+
+// The catalog never shows the end of a predecessor whose record is lost.
+bool RunQueue::is_blocked_by_predecessor(const pb::RunIndexEntry& entry) const {
+  if (!entry.awaits_predecessor()) return false;
+  const pb::RunSummary* predecessor = context_.catalog.find(entry.predecessor_run_id());
+  return predecessor != nullptr && is_active(*predecessor) &&
+         has_surviving_holder(context_.membership, *predecessor);
+}
+
+StartPool RunQueue::find_pool(const pb::RunSummary& summary) {
+  if (!can_change_register(context_.membership, summary)) return kBlockedPool;
+  const std::string& requirements = summary.index_entry().requirements();
+  const auto [pool, is_new] = pools_by_requirements_.try_emplace(requirements);
+  if (is_new) pool->second = compute_pool(requirements);
+  return pool->second;
+}
+
+StartPool RunQueue::compute_pool(const std::string& requirements) const {
+  const Membership& membership = context_.membership;
+  pb::Problem problem;
+  if (requirements.empty() || !problem.ParseFromString(requirements)) return kWholeCluster;
+  StartPool pool;
+  bool excludes_slots = false;
+  for (const pb::Member* member : membership.get_nodes()) {
+    const int slot_count = member->process().solve_slot_count();
+    if (slot_count == 0 || !membership.is_eligible(member->name())) continue;
+    if (is_equipped(*member, problem)) {
+      pool.id = compute_hash(member->name(), pool.id);
+      pool.limit += kStartedRunsPerSlot * slot_count;
+    } else {
+      excludes_slots = true;
+    }
+  }
+  if (pool.limit > 0) return excludes_slots ? pool : kWholeCluster;
+  // Only a started run fails with version_changed.
+  return find_version_failure(membership, problem) ? kWholeCluster : kBlockedPool;
+}
+
+void RunQueue::update_if_stale() {
+  if (is_stale_ && context_.runtime.has_elapsed(updated_at_, get_update_delay(context_.catalog)))
+    update();
+}
+
+void RunQueue::update() {
+  if (!context_.is_ready) return;
+  is_stale_ = false;
+  updated_at_ = context_.runtime.get_time();
+  const uint64_t view_version = context_.membership.get_view_version();
+  if (std::exchange(view_version_, view_version) != view_version) pools_by_requirements_.clear();
+  position_indexes_.clear();
+  positions_.clear();
+  const Catalog& catalog = context_.catalog;
+  if (count_queued_runs(catalog) == 0) {
+    pools_by_requirements_.clear();
+    return due_times_.clear();
+  }
+
+  std::vector<const pb::RunSummary*> summaries;
+  std::vector<StartCandidate> candidates;
+  std::vector<int> blocked_indexes;
+  for (const std::string& run_id : catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *catalog.find(run_id);
+    const pb::RunIndexEntry& entry = summary.index_entry();
+    if (is_held(summary)) continue;
+    const auto index = static_cast<int>(summaries.size());
+    summaries.push_back(&summary);
+    positions_.push_back({run_id, 0, 0});
+    if (is_blocked_by_predecessor(entry)) {
+      if (summary.awaits_start()) blocked_indexes.push_back(index);
+      continue;
+    }
+    candidates.push_back({.run_id = run_id,
+                          .owner = entry.owner(),
+                          .priority_rank = get_priority_rank(get_priority(summary, entry)),
+                          .deadline_at_ms = get_deadline_at_ms(summary, entry),
+                          .is_deadline_infeasible = is_deadline_infeasible(summary, entry),
+                          .submitted_at_ms = entry.submitted_at_ms(),
+                          .is_started = !summary.awaits_start(),
+                          .index = index});
+  }
+  sort_candidates(candidates);
+  for (const StartCandidate& run : candidates) {
+    if (!run.is_started) position_indexes_.push_back(run.index);
+  }
+  std::ranges::stable_sort(blocked_indexes, {}, [&](int index) {
+    return summaries[index]->index_entry().submitted_at_ms();
+  });
+  position_indexes_.insert(position_indexes_.end(), blocked_indexes.begin(), blocked_indexes.end());
+  double work = 0;
+  for (int rank = 0; const int index : position_indexes_) {
+    positions_[index].rank = ++rank;
+    positions_[index].nominal_work_ahead = work;
+    work += summaries[index]->index_entry().nominal_work();
+  }
+
+  std::map<std::string, Instant> due_times;
+  for (const std::string_view run_id : select_due_runs(
+           candidates, get_started_limit(),
+           [&](const StartCandidate& run) { return find_pool(*summaries[run.index]); })) {
+    const auto known = due_times_.find(std::string(run_id));
+    due_times.emplace(run_id, known == due_times_.end() ? updated_at_ : known->second);
+  }
+  due_times_ = std::move(due_times);
+  for (const auto& [run_id, due_at] : due_times_) start_handler_(run_id, due_at);
+}
+
+}  // namespace parareal

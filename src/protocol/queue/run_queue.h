@@ -1,0 +1,69 @@
+// Applies start_order.h to this node's catalog. Every storage node does so by itself, and has the
+// due runs that it holds started. Views that differ cost at most an excess of started runs.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/context/node_context.h"
+#include "protocol/queue/start_order.h"
+
+namespace parareal {
+
+// The storage that the active runs need.
+int64_t count_reserved_disk_bytes(const NodeContext& context);
+
+class RunQueue {
+ public:
+  // Called repeatedly until the catalog shows the start. `due_at` is when the run became due.
+  using StartHandler = std::function<void(const std::string& run_id, Instant due_at)>;
+
+  explicit RunQueue(NodeContext& context);
+
+  void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
+
+  // Fails if the cluster is at its limit of active runs. Otherwise returns whether the new
+  // run must await its start; call `end_submission` once it is created or refused.
+  Result<bool> begin_submission();
+  void end_submission() { --submission_count_; }
+
+  pb::QueueStatus get_status() const;
+  // The first `count` runs of the queue. Those that wait for their predecessors are its last.
+  std::vector<std::string> list_first_runs(int count);
+  // Sets the queue_position and nominal_work_ahead of a run that awaits its start.
+  void describe_position(pb::RunStatus& status) const;
+
+  void handle_tick();
+
+ private:
+  struct Position {
+    std::string run_id;
+    int rank;  // From 1; 0 for a started run.
+    double nominal_work_ahead;
+  };
+
+  int get_started_limit() const;
+  bool is_blocked_by_predecessor(const pb::RunIndexEntry& entry) const;
+  StartPool find_pool(const pb::RunSummary& summary);
+  StartPool compute_pool(const std::string& requirements) const;
+  void update_if_stale();
+  void update();
+
+  NodeContext& context_;
+  StartHandler start_handler_;
+  int submission_count_ = 0;
+  // All as of the latest update.
+  std::vector<Position> positions_;    // In order of run ID.
+  std::vector<int> position_indexes_;  // In the order of the queue.
+  std::map<std::string, Instant> due_times_;
+  std::unordered_map<std::string, StartPool> pools_by_requirements_;
+  uint64_t view_version_ = 0;
+  Instant updated_at_ = kDistantPast;
+  bool is_stale_ = true;
+  DeferredCall update_call_{context_.runtime, [this] { update_if_stale(); }};
+};
+
+}  // namespace parareal

@@ -1,0 +1,183 @@
+// The queue of runs, and the pages and filters of a list.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "common/run_id.h"
+#include "simulator/fleet_scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kStartedLimit = 4;
+
+ScenarioOptions make_options(Duration solve_duration, uint64_t seed = 1) {
+  return {.problem = {.step_count = 20, .slice_count = 2},
+          .solve_duration = solve_duration,
+          .seed = seed,
+          .max_started_run_count = kStartedLimit};
+}
+
+pb::RunStatus submit_run(Scenario& scenario, const std::string& name,
+                         const std::string& owner = "a", pb::Priority priority = {}) {
+  pb::Job job = scenario.get_job();
+  job.set_name(name);
+  job.set_owner(owner);
+  job.set_priority(priority);
+  return scenario.get_cluster().execute_request(make_submit_request(name, job)).run();
+}
+
+std::vector<std::string> submit_runs(Scenario& scenario, int count,
+                                     const std::string& owner = "a") {
+  std::vector<std::string> run_ids;
+  run_ids.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    run_ids.push_back(submit_run(scenario, fmt::format("{}-{:03}", owner, index), owner).run_id());
+    scenario.get_loop().run_for(10ms);
+  }
+  return run_ids;
+}
+
+pb::RunStatus get_run(Scenario& scenario, const std::string& run_id) {
+  return scenario.get_cluster().execute_request(make_get_request(run_id)).run();
+}
+
+pb::ClientResponse list_runs(Scenario& scenario, const pb::ClientRequest::ListRuns& options) {
+  pb::ClientRequest request;
+  *request.mutable_list_runs() = options;
+  return scenario.get_cluster().execute_request(request);
+}
+
+int count_runs(Scenario& scenario, const std::string& state, const std::string& owner = "a") {
+  pb::ClientRequest::ListRuns options;
+  options.set_is_brief(true);
+  options.mutable_filter()->add_states(state);
+  options.mutable_filter()->set_owner(owner);
+  return list_runs(scenario, options).runs_size();
+}
+
+TEST(QueueTest, RunsBeyondTheLimitWaitInOrderAndCostNoTicks) {
+  Scenario scenario(make_options(1h));
+  const std::vector<std::string> run_ids = submit_runs(scenario, 20);
+  scenario.get_loop().run_for(20s);
+  for (int index = 0; index < std::ssize(run_ids); ++index) {
+    const pb::RunStatus run = get_run(scenario, run_ids[index]);
+    EXPECT_EQ(run.awaits_start(), index >= kStartedLimit);
+    EXPECT_EQ(run.queue_position(), std::max(index + 1 - kStartedLimit, 0));
+  }
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 5 * kStartedLimit);
+
+  for (const int index : {kStartedLimit, 0})
+    scenario.get_cluster().execute_request(make_cancel_request(run_ids[index]));
+  scenario.get_loop().run_for(1s);
+  EXPECT_FALSE(get_run(scenario, run_ids[kStartedLimit + 1]).awaits_start());
+  EXPECT_EQ(get_run(scenario, run_ids[kStartedLimit + 2]).queue_position(), 1);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(QueueTest, SecondOwnerGetsItsShareAtOnce) {
+  Scenario scenario(make_options(1h));
+  submit_runs(scenario, 10, "a");
+  submit_runs(scenario, 10, "b");
+  scenario.get_loop().run_for(2s);
+  EXPECT_EQ(count_runs(scenario, "running", "b"), kStartedLimit / 2);
+  EXPECT_EQ(count_runs(scenario, "running", "a"), kStartedLimit);
+}
+
+TEST(QueueTest, UrgentRunSolvesWithinTenSecondsWhicheverNodeHasFailed) {
+  for (int node_index = 0; node_index < 5; ++node_index) {
+    Scenario scenario(make_options(1h));
+    submit_runs(scenario, 30);
+    scenario.get_loop().run_for(10s);
+    scenario.get_node(node_index).crash(CrashKind::kPowerLoss);
+    const std::string run_id = compute_run_id("urgent");
+    bool has_task = false;
+    scenario.get_cluster().set_task_observer(
+        [&](const TaskStart& start) { has_task |= start.run_id == run_id; });
+    pb::Job job = scenario.get_job();
+    job.set_priority(pb::PRIORITY_URGENT);
+    scenario.get_cluster().send_request(scenario.get_node((node_index + 1) % 5),
+                                        make_submit_request("urgent", job),
+                                        [](const pb::ClientResponse&) {});
+    scenario.get_loop().run_for(10s);
+    EXPECT_TRUE(has_task) << "node_index=" << node_index;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(QueueTest, NoAcknowledgedRunIsForgottenOrStarvedAcrossPowerCutsAndALostNode) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Scenario scenario(make_options(1s, seed));
+    SimulatedCluster& cluster = scenario.get_cluster();
+    std::vector<std::string> run_ids = submit_runs(scenario, 40, "a");
+    std::ranges::copy(submit_runs(scenario, 10, "b"), std::back_inserter(run_ids));
+    for (int cut_index = 0; cut_index < 2; ++cut_index) {
+      for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
+      for (SimulatedNode& node : cluster.get_nodes()) node.start();
+      scenario.get_loop().run_for(8s);
+    }
+    scenario.get_node(static_cast<int>(seed)).crash(CrashKind::kPowerLoss);
+    scenario.get_loop().run_for(3min);  // No client reads a record.
+    EXPECT_EQ(count_runs(scenario, "queued") + count_runs(scenario, "running"), 0);
+    for (const std::string& run_id : run_ids)
+      EXPECT_EQ(get_run(scenario, run_id).state(), pb::RUN_STATE_COMPLETE) << "seed=" << seed;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(QueueTest, ComputeNodesLearnOnlyOfStartedRuns) {
+  FleetScenario scenario(make_options(1h));
+  SimulatedNode& early_node = *scenario.add_compute_nodes(1).front();
+  scenario.get_loop().run_for(5s);
+  submit_runs(scenario, 20);
+  SimulatedNode& late_node = *scenario.add_compute_nodes(1).front();
+  scenario.get_loop().run_for(20s);
+  EXPECT_EQ(early_node.get_statistics().known_run_count, kStartedLimit);
+  EXPECT_EQ(late_node.get_statistics().known_run_count, kStartedLimit);
+  EXPECT_EQ(scenario.get_cluster().execute_request(late_node, make_list_request()).runs_size(), 20);
+}
+
+TEST(QueueTest, QueueWithoutSlotsCompletesOnceAComputeNodeJoins) {
+  FleetScenario scenario(make_options(1s));
+  submit_runs(scenario, 20);
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(count_runs(scenario, "queued"), 20 - kStartedLimit);
+  scenario.add_compute_nodes(1, /*slot_count=*/2);
+  scenario.get_loop().run_for(3min);
+  EXPECT_EQ(count_runs(scenario, "complete"), 20);
+}
+
+TEST(QueueTest, PagesCoverEachMatchingRunOnceAndReadOnlyTheirOwnRecords) {
+  Scenario scenario(make_options(1h));
+  std::vector<std::string> expected_ids = submit_runs(scenario, 25, "a");
+  submit_runs(scenario, 5, "b");
+  scenario.get_loop().run_for(20s);
+  std::set<std::string> read_ids;
+  scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_forwarded_request()) read_ids.insert(envelope.run_id());
+  });
+  for (const bool is_newest_first : {false, true}) {
+    pb::ClientRequest::ListRuns options;
+    options.mutable_filter()->set_name_glob("a-*");
+    options.set_max_count(10);
+    options.set_is_newest_first(is_newest_first);
+    std::vector<std::string> run_ids;
+    do {
+      read_ids.clear();
+      const pb::ClientResponse page = list_runs(scenario, options);
+      for (const pb::RunStatus& run : page.runs()) run_ids.push_back(run.run_id());
+      EXPECT_LE(std::ssize(read_ids), page.runs_size());
+      EXPECT_EQ(page.state_counts().at("queued"), 25 - kStartedLimit);
+      options.set_cursor(page.next_cursor());
+    } while (!options.cursor().empty());
+    EXPECT_EQ(run_ids, expected_ids);
+    std::ranges::reverse(expected_ids);
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
