@@ -12,6 +12,6 @@ file(CREATE_LINK ${PROJECT_SOURCE_DIR}/include ${PROJECT_BINARY_DIR}/include SYM
 
 install(DIRECTORY include/parareal DESTINATION include COMPONENT model_interface)
 install(DIRECTORY ${parareal_DIR}/ DESTINATION ${package_directory} COMPONENT model_interface)
-install(DIRECTORY models/aquifer models/cooling models/estuary models/lorenz96 models/plate
+install(DIRECTORY models/aquifer models/cooling models/estuary models/lorenz96 models/plate models/reaction
                   models/river
         models/plume models/soil_heat DESTINATION share/parareal/models COMPONENT model_interface)

@@ -1087,11 +1087,12 @@ components:
     Job:
       description: The job file's keys. Enumerations are accepted in any letter case.
       type: object
-      required: [steps, slices]
+      required: [slices]
       additionalProperties: false
       properties:
         name: { type: string, maxLength: 200 }
         steps: { type: integer, minimum: 1, maximum: 1000000000000 }
+        duration: { type: string, examples: [10 years], description: "In model time. A job has either this key or steps, and a stored job has steps." }
         first_step: { type: integer, minimum: 0, maximum: 1000000000000, default: 0 }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
         predecessor_slice:

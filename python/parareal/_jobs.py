@@ -7,10 +7,11 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
-from datetime import datetime, time, timedelta
+from datetime import date, datetime, time, timedelta
 from pathlib import Path
 from typing import Any
 
+from parareal._arrays import store_input_arrays
 from parareal.errors import RefusedError
 
 _PATH_KEY_PATTERN = r"(ensemble\.values\.)?((continue_from|model\.inputs\..+)\.path|model\.source)"
@@ -81,9 +82,9 @@ def open_job_file(job: Mapping[str, object] | str | os.PathLike[str]) -> Iterato
     if not isinstance(job, Mapping):
         yield Path(job).absolute()
         return
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, store_input_arrays(job) as file_job:
         path = Path(directory, "job.toml")
-        path.write_text(format_job_file(normalize_job(job)), encoding="utf-8")
+        path.write_text(format_job_file(normalize_job(file_job)), encoding="utf-8")
         yield path
 
 
@@ -125,6 +126,10 @@ def _convert_value(value: Any) -> object:
         return os.fspath(value)
     if isinstance(value, Mapping):
         return dict(value)
+    if isinstance(value, date):
+        return str(value)
+    if hasattr(value, "run_id"):  # A Run or RunStatus.
+        return value.run_id
     if hasattr(value, "tolist"):  # A NumPy scalar or array.
         return value.tolist()
     raise TypeError(repr(value))

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
+from parareal._arrays import store_input_arrays
 from parareal._config import read_config
 from parareal._executable import Executable, get_executable_name
 from parareal._jobs import names_plugin, needs_executable, normalize_job, open_job_file
@@ -58,7 +59,8 @@ class Client:
 
         Args:
             job: A job file, or a mapping with the same keys. Paths in a mapping are relative to
-                the working directory, and a value of None omits its key.
+                the working directory, and a value of None omits its key. A date, a Run and, in
+                model.inputs, a DataArray stand for their text, ID and file.
             request_id: The same job with the same ID is the same run, so a restarted workflow
                 does not submit twice. Another job with that ID is refused.
         """
@@ -196,7 +198,8 @@ class Client:
         if request_id == "":
             raise RefusedError("request_id is empty; expected None or a non-empty string")
         if isinstance(job, Mapping):
-            answers = self._submit_mapping(normalize_job(job), request_id, allows_ensemble)
+            with store_input_arrays(job) as file_job:
+                answers = self._submit_mapping(normalize_job(file_job), request_id, allows_ensemble)
         else:
             answers = self._submit_file(job, request_id, allows_ensemble)
         return [

@@ -14,10 +14,10 @@
 #include "job/ensemble_json.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
+#include "job/job_warnings.h"
 #include "job/json_reader.h"
 #include "job/own_parts.h"
 #include "protocol/placement/delivering_node.h"
-#include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
 namespace {
@@ -90,7 +90,7 @@ void submit_complete_job(Service& service, const Submission& submission, const p
   const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {
     pb::RunStatus& run = *answer.mutable_run();
     if (!run.has_job()) *run.mutable_job() = job;
-    respond_with_run(service, run, {{"warnings", get_problem_warnings(job.problem())}}, respond);
+    respond_with_run(service, run, {{"warnings", get_job_warnings(job)}}, respond);
   };
   send_run_request(service, request, forward_errors<pb::ClientResponse>(respond, handle_answer));
 }

@@ -8,6 +8,7 @@
 #include "api/limits.h"
 #include "api/node_client.h"
 #include "api/series_parts.h"
+#include "job/duration.h"
 #include "job/job_conditions.h"
 #include "protocol/placement/cpu_classes.h"
 #include "scheme/selection/model_id.h"
@@ -134,6 +135,10 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
+    if (batch->jobs[batch->completed_count].has_duration()) {
+      resolve_duration(batch);
+      continue;
+    }
     const auto handle_problem = [this, batch](Result<CompletedProblem> problem) {
       if (!problem) return handle_result(batch, std::move(problem));
       resolve_series_parts(backend_, batch->jobs[batch->completed_count],
@@ -145,6 +150,20 @@ void JobValidator::start_validations() {
     };
     complete_job_problem(backend_, batch->jobs[batch->completed_count], handle_problem);
   }
+}
+
+void JobValidator::resolve_duration(const std::shared_ptr<Batch>& batch) {
+  const auto handle_problem = [this, batch](Result<CompletedProblem> problem) {
+    if (!problem) return handle_result(batch, std::move(problem));
+    const Result<void> applied =
+        apply_duration(problem->state_description.clock(), batch->jobs[batch->completed_count]);
+    if (!applied) return handle_result(batch, applied.error());
+    --running_count_;
+    queue_.push_front(batch);
+    start_validations();
+  };
+  complete_job_problem(backend_, make_clock_job(batch->jobs[batch->completed_count]),
+                       handle_problem);
 }
 
 void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,

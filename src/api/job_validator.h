@@ -32,6 +32,8 @@ class JobValidator {
   };
 
   void start_validations();
+  // Queues the batch again once its current job has a step count.
+  void resolve_duration(const std::shared_ptr<Batch>& batch);
   void handle_result(const std::shared_ptr<Batch>& batch, Result<CompletedProblem> problem);
 
   Backend& backend_;

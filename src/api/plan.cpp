@@ -5,6 +5,7 @@
 #include "api/status_json.h"
 #include "common/data_set_limits.h"
 #include "common/limits.h"
+#include "job/job_warnings.h"
 #include "job/own_parts.h"
 #include "job/scheme_json.h"
 #include "protocol/blobs/job_blobs.h"
@@ -58,7 +59,7 @@ json format_planned_job(const pb::Job& job, const RunForecast& run) {
           {"delivered_bytes", estimate_delivered_bytes(job)},
           {"kept_bytes", estimate_kept_bytes(job.problem(), job.keep_every_slices())},
           {"bundle_bytes", count_bundle_bytes(job.problem())},
-          {"warnings", get_problem_warnings(job.problem())}};
+          {"warnings", get_job_warnings(job)}};
 }
 
 // Each holder of a run's record stores its inputs and its bundle, but a node stores a blob once.

@@ -236,12 +236,16 @@ class AttemptSolver final : private GangChannel {
   }
 
   // The next attempt may split this solve, and must not wait for its end.
-  Result<void> advance_unsplit(std::span<double> state, int64_t step_index, int64_t step_count) {
-    if (problem_.max_tile_count() <= 1) return model_.advance_fine(state, step_index, step_count);
+  Result<void> advance_unsplit(std::span<double> state, int64_t step_index, int64_t step_count,
+                               const StepObserver& observe_state) {
+    if (problem_.max_tile_count() <= 1)
+      return model_.advance_observed(/*gang=*/nullptr, state, step_index, step_count,
+                                     observe_state);
     for (const int64_t end_index = step_index + step_count; step_index < end_index;) {
       const int64_t count = std::min(end_index - step_index, history_.chunker.get_max_step_count());
       const auto start_time = Clock::now();
-      RETURN_IF_ERROR(model_.advance_fine(state, step_index, count));
+      RETURN_IF_ERROR(
+          model_.advance_observed(/*gang=*/nullptr, state, step_index, count, observe_state));
       RETURN_IF_ERROR(report_work(static_cast<double>(count)));
       history_.chunker.record_call(
           count, std::chrono::duration<double>(Clock::now() - start_time).count());

@@ -93,6 +93,8 @@ constexpr int64_t get_function_bit(MessageKind call) {
 }
 
 // The input of a call is at the start of the state buffer. Offset and count are in doubles.
+// With an output offset above 0, kAdvanceFine and kAdvanceTile call the model once per step, and
+// store the state after each one consecutively from there.
 enum CallIndex : size_t {
   kSolverIndex,
   kFirstStepIndex,

@@ -15,6 +15,9 @@ namespace {
 constexpr int32_t kHostEndedStatus = -1;
 // In doubles. An array in the state buffer starts on a cache line.
 constexpr int64_t kArrayAlignment = 8;
+// Of the states that one call of advance_by_steps returns.
+constexpr int64_t kMaxBatchValueCount = int64_t{1} << 20;
+constexpr int64_t kMaxBatchStepCount = 256;
 
 Message make_call(MessageKind kind, HostedInstance::Steps steps) {
   Message call{kind, {steps.solver_index, steps.first_step_index, steps.step_count}};
@@ -55,22 +58,29 @@ int32_t HostedInstance::execute_call(const Message& call, const CallbackHandler&
   return reply_.get_int32(0);
 }
 
-int32_t HostedInstance::execute_array_call(Message call, std::span<const double> input,
-                                           std::span<double> output,
-                                           const CallbackHandler& handle_callback) {
+std::span<double> HostedInstance::map_arrays(Message& call, int64_t input_count,
+                                             int64_t output_count) {
   const int64_t output_offset =
-      (std::ssize(input) + kArrayAlignment - 1) / kArrayAlignment * kArrayAlignment;
-  const int64_t value_count = output_offset + std::ssize(output);
+      (input_count + kArrayAlignment - 1) / kArrayAlignment * kArrayAlignment;
+  const int64_t value_count = output_offset + output_count;
   call.integers[kOutputOffset] = output_offset;
   call.integers[kBufferValueCount] = value_count;
   double* buffer = process_->get_state_buffer().map_values(value_count);
   if (buffer == nullptr) {
     process_->terminate(fmt::format("cannot get shared memory for value_count={}", value_count));
-    return kHostEndedStatus;
+    return {};
   }
+  return {buffer, static_cast<size_t>(value_count)};
+}
+
+int32_t HostedInstance::execute_array_call(Message call, std::span<const double> input,
+                                           std::span<double> output,
+                                           const CallbackHandler& handle_callback) {
+  const std::span shared_values = map_arrays(call, std::ssize(input), std::ssize(output));
+  if (shared_values.empty()) return kHostEndedStatus;
+  const int64_t output_offset = call.integers[kOutputOffset];
   // The output is copied too, so that a value which the model leaves unwritten does not depend on
   // earlier calls.
-  const std::span shared_values(buffer, value_count);
   const SharedMappingRegistration registration(std::as_bytes(shared_values));
   copy_values(input, shared_values);
   move_values(output, shared_values.subspan(output_offset));
@@ -79,6 +89,36 @@ int32_t HostedInstance::execute_array_call(Message call, std::span<const double>
   if (is_large_blob(std::ssize(std::as_bytes(shared_values))))
     process_->get_state_buffer().release_pages();
   return status;
+}
+
+int32_t HostedInstance::advance_by_steps(const PararealGang* gang, std::span<double> state,
+                                         int64_t first_step_index, int64_t step_count,
+                                         const StepObserver& observe_state) {
+  const int64_t value_count = std::ssize(state);
+  const int64_t batch_count =
+      std::clamp<int64_t>(kMaxBatchValueCount / value_count, 1, kMaxBatchStepCount);
+  const CallbackHandler handle_callback = gang ? make_gang_handler(*gang) : nullptr;
+  for (int64_t offset = 0; offset < step_count; offset += batch_count) {
+    const Steps steps{PARAREAL_FINE_SOLVER_INDEX, first_step_index + offset,
+                      std::min(batch_count, step_count - offset)};
+    Message call =
+        gang ? make_tile_call(*gang, steps) : make_call(MessageKind::kAdvanceFine, steps);
+    if (steps.step_count == 1) {  // In place, so that a large state needs no second buffer.
+      if (const int32_t status = execute_array_call(call, {}, state, handle_callback))
+        return status;
+      observe_state(state);
+      continue;
+    }
+    const std::span shared_values = map_arrays(call, value_count, steps.step_count * value_count);
+    if (shared_values.empty()) return kHostEndedStatus;
+    std::ranges::copy(state, shared_values.begin());
+    const double* states = &shared_values[call.integers[kOutputOffset]];
+    if (const int32_t status = execute_call(call, handle_callback)) return status;
+    for (int64_t index = 0; index < steps.step_count; ++index)
+      observe_state(std::span(states + index * value_count, value_count));
+    std::copy_n(states + (steps.step_count - 1) * value_count, value_count, state.data());
+  }
+  return 0;
 }
 
 int32_t HostedInstance::create(const PararealConfig& config, PararealModelInfo& info) {
@@ -212,18 +252,26 @@ int32_t HostedInstance::describe_fields(PararealFieldCallback callback, void* co
   return status;
 }
 
-int32_t HostedInstance::advance_tile(const PararealGang& gang, Steps steps, double* tile_state,
-                                     double* work) {
+Message HostedInstance::make_tile_call(const PararealGang& gang, Steps steps) const {
   Message call = make_call(MessageKind::kAdvanceTile, steps);
   call.integers.insert(call.integers.end(),
                        {gang.layout_id, gang.member_index, has_artificial_cost_});
   encode_tiles(std::span(gang.tiles, gang.member_count), call.integers);
   call.numbers = {gang.step_time_s, gang.exchange_latency_s, gang.byte_time_s};
+  return call;
+}
+
+HostedInstance::CallbackHandler HostedInstance::make_gang_handler(const PararealGang& gang) {
+  return [this, &gang](const Message& request) {
+    return gang_relay_.answer_callback(gang, request, process_->get_transfer_buffer());
+  };
+}
+
+int32_t HostedInstance::advance_tile(const PararealGang& gang, Steps steps, double* tile_state,
+                                     double* work) {
   const int64_t value_count = get_tile_value_count(info_.tiling, gang.tiles[gang.member_index]);
   const int32_t status = execute_array_call(
-      std::move(call), {}, std::span(tile_state, value_count), [&](const Message& request) {
-        return gang_relay_.answer_callback(gang, request, process_->get_transfer_buffer());
-      });
+      make_tile_call(gang, steps), {}, std::span(tile_state, value_count), make_gang_handler(gang));
   *work = reply_.get_number(0);
   return status;
 }

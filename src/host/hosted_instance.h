@@ -41,6 +41,9 @@ class HostedInstance final : public ProxyInstance {
   // For the calls without a state.
   int32_t query_numbers(MessageKind kind, Steps steps, double* first_result, double* second_result);
 
+  int32_t advance_by_steps(const PararealGang* gang, std::span<double> state,
+                           int64_t first_step_index, int64_t step_count,
+                           const StepObserver& observe_state) override;
   Error describe_failure(std::string_view function_name, int32_t status) const override;
   bool has_ended() const override { return process_->has_ended(); }
   Result<void> check_files() const override { return image_.check_files(); }
@@ -55,6 +58,10 @@ class HostedInstance final : public ProxyInstance {
   // As above, with the arrays in the state buffer. `input` is empty for a call in place.
   int32_t execute_array_call(Message call, std::span<const double> input, std::span<double> output,
                              const CallbackHandler& handle_callback = nullptr);
+  // Sets the call's offset and count. Returns the state buffer, which is empty after a failure.
+  std::span<double> map_arrays(Message& call, int64_t input_count, int64_t output_count);
+  Message make_tile_call(const PararealGang& gang, Steps steps) const;
+  CallbackHandler make_gang_handler(const PararealGang& gang);
   std::optional<Message> answer_config_callback(const PararealConfig& config,
                                                 const Message& request);
   bool decode_model_info();

@@ -1,9 +1,11 @@
 """Serves a Python model over the channel of channel.h. The arguments are its name and path."""
 
 import contextlib
+import datetime
 import enum
 import importlib.machinery
 import importlib.util
+import itertools
 import math
 import mmap
 import operator
@@ -14,7 +16,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from subprocess import CalledProcessError
 from typing import Any, NamedTuple
 
@@ -33,6 +35,10 @@ MAX_RANK = 4
 MAX_ERROR_LENGTH = 1000
 FAILED_STATUS = 1
 REJECTED_STATUS = 0x52454A
+# The values of PararealFieldRole and PararealReduction.
+STATE_ROLE, COORDINATE_ROLE, START_TIME_ROLE = 0, 1, 6
+REDUCE_MAX, REDUCE_SUM = 0, 1
+PAD_MODES = ("constant", "edge", "wrap")
 # An undeclared file, program or package can cause these.
 FILE_ERRORS = (OSError, ImportError, CalledProcessError)
 
@@ -48,6 +54,7 @@ class Kind(enum.IntEnum):
     ADVANCE_COARSE = 14
     GET_ERROR_BOUNDS = 15
     DESCRIBE_FIELDS = 18
+    ADVANCE_TILE = 19
     GET_NUMBER = 30
     GET_INTEGER = 31
     GET_BOOLEAN = 32
@@ -59,6 +66,11 @@ class Kind(enum.IntEnum):
     GET_INPUT_SHAPE = 40
     READ_INPUT_RANGE = 41
     DECLARE_RECORD_STEPS = 42
+    REPORT_WORK = 50
+    LIST_HALO_REGIONS = 51
+    START_HALO_EXCHANGE = 52
+    FINISH_HALO_EXCHANGE = 53
+    REDUCE_INTEGERS = 55
 
 
 class Message(NamedTuple):
@@ -77,20 +89,22 @@ def read_bytes(size_bytes: int) -> bytes:
     return content
 
 
-def send_message(message: Message) -> None:
+def encode_message(message: Message, cpu_time_ns: int = 0) -> bytes:
     kind, integers, numbers, texts = message
     text = b"".join(text.replace("\0", " ").encode(errors="replace") + b"\0" for text in texts)
+    frame = MESSAGE_HEADER.pack(kind, len(integers), len(numbers), len(text), cpu_time_ns)
+    return frame + struct.pack(f"{len(integers)}q{len(numbers)}d", *integers, *numbers) + text
+
+
+def send_messages(*messages: Message) -> None:
     children = resource.getrusage(resource.RUSAGE_CHILDREN)
     cpu_time_ns = time.process_time_ns() + int(1e9 * (children.ru_utime + children.ru_stime))
-    frame = MESSAGE_HEADER.pack(kind, len(integers), len(numbers), len(text), cpu_time_ns)
-    frame += struct.pack(f"{len(integers)}q{len(numbers)}d", *integers, *numbers) + text
-    while frame:
-        frame = frame[os.write(SOCKET_DESCRIPTOR, frame) :]
+    frames = b"".join(encode_message(message, cpu_time_ns) for message in messages)
+    while frames:
+        frames = frames[os.write(SOCKET_DESCRIPTOR, frames) :]
 
 
-def exchange_messages(message: Message) -> Message:
-    """Sends `message` and returns the service's next one."""
-    send_message(message)
+def receive_message() -> Message:
     header = MESSAGE_HEADER.unpack(read_bytes(MESSAGE_HEADER.size))
     kind, integer_count, number_count, text_size_bytes, _ = header
     integers = struct.unpack(f"{integer_count}q", read_bytes(8 * integer_count))
@@ -99,18 +113,30 @@ def exchange_messages(message: Message) -> Message:
     return Message(kind, integers, numbers, texts)
 
 
+def exchange_messages(message: Message) -> Message:
+    """Sends `message` and returns the service's next one."""
+    send_messages(message)
+    return receive_message()
+
+
+mapped_buffers: dict[int, Values] = {}
+
+
 def map_values(descriptor: int, value_count: int) -> Values:
     """Returns a view of the start of a shared buffer."""
-    size_bytes = 8 * max(value_count, 1)
-    if os.fstat(descriptor).st_size < size_bytes:
-        os.ftruncate(descriptor, size_bytes)
-    return np.frombuffer(mmap.mmap(descriptor, size_bytes), count=value_count)
+    if descriptor not in mapped_buffers or mapped_buffers[descriptor].size < value_count:
+        size_bytes = 8 * max(value_count, 1)
+        if os.fstat(descriptor).st_size < size_bytes:
+            os.ftruncate(descriptor, size_bytes)
+        mapped_buffers[descriptor] = np.frombuffer(mmap.mmap(descriptor, size_bytes))
+    return mapped_buffers[descriptor][:value_count]
 
 
 class Field(NamedTuple):
     dimensions: dict[str, int]
     labels: tuple[str, str]
-    coordinate_values: Values | None  # None for a variable.
+    values: Values | None  # None for a variable.
+    role: int = STATE_ROLE
 
 
 class InputRecords:
@@ -155,8 +181,10 @@ class Config:
 
     def __init__(self, call: Message) -> None:
         self.tolerance = call.numbers[0]
+        self.first_step_index = call.integers[1]
         self.slots_per_solve = max(call.integers[2], 1)
         self.fields: dict[str, Field] = {}
+        self.derived_names: list[str] = []
         self.is_valid = True
 
     def _call_getter(
@@ -213,12 +241,18 @@ class Config:
         lengths = {str(key): operator.index(length) for key, length in dimensions.items()}
         self._add_field(name, Field(lengths, (str(units), str(standard_name)), None))
 
+    def add_derived_variable(
+        self, name: str, dimensions: Mapping[str, int], units: str = "", standard_name: str = ""
+    ) -> None:
+        self.add_variable(name, dimensions, units, standard_name)
+        self.derived_names.append(name)
+
     def add_coordinate(
         self, name: str, values: ArrayLike, units: str = "", standard_name: str = ""
     ) -> None:
         array = np.array(values, np.float64).ravel()
         labels = (str(units), str(standard_name))
-        self._add_field(name, Field({str(name): array.size}, labels, array))
+        self._add_field(name, Field({str(name): array.size}, labels, array, COORDINATE_ROLE))
 
     def _add_field(self, name: str, field: Field) -> None:
         if name in self.fields:
@@ -229,83 +263,311 @@ class Config:
         self.fields[name] = field
 
 
+class SolveAbandoned(BaseException):
+    """The gang has failed. A model's `except Exception` does not catch it."""
+
+
+def call_gang(*messages: Message) -> Message:
+    """Returns the answer to the last message."""
+    send_messages(*messages)
+    answers = [receive_message() for _ in messages]
+    if any(answer.integers[0] != 0 for answer in answers):
+        raise SolveAbandoned
+    return answers[-1]
+
+
+class HaloRegions(NamedTuple):
+    """The indexes into a padded array of what a tile sends, and of what it receives."""
+
+    sent: list[tuple[Any, ...]]
+    received: list[tuple[Any, ...]]
+
+
+class Tile:
+    """A rectangle of the last one or two dimensions of the state."""
+
+    def __init__(self, domain_shape: Sequence[int], corners: Sequence[int] | None = None) -> None:
+        """`corners` is a PararealTile. Without it, the tile is the domain and has no gang."""
+        rank = len(domain_shape)
+        self._domain_shape = tuple(domain_shape)
+        self._has_gang = corners is not None
+        self._begin = tuple(corners[2 - rank : 2]) if corners else (0,) * rank
+        self._end = tuple(corners[4 - rank : 4]) if corners else self._domain_shape
+        self._regions: dict[tuple[int, ...], HaloRegions] = {}
+        self.index = (..., *map(slice, self._begin, self._end))
+        self.shape: tuple[int, ...] = tuple(map(operator.sub, self._end, self._begin))
+
+    def pad(
+        self,
+        array: ArrayLike,
+        depth: int | Sequence[int] = 1,
+        mode: str | Sequence[str] = "constant",
+        constant_value: float = 0,
+    ) -> Values:
+        """Returns the tile and its halo, as they are in numpy.pad of the domain's array."""
+        values, rank = np.asarray(array), len(self.shape)
+        depths = list(depth) if isinstance(depth, Sequence) else [depth] * rank
+        modes = [mode] * rank if isinstance(mode, str) else list(mode)
+        if values.shape[-rank:] != self.shape:
+            raise ValueError(
+                f"the array has shape={values.shape}; expected it to end in {self.shape}"
+            )
+        if len(depths) != rank or min(depths) < 0:
+            raise ValueError(f"{depth=}; expected 1 or {rank} integers >= 0")
+        if len(modes) != rank or not set(modes) <= set(PAD_MODES):
+            raise ValueError(f"{mode=}; expected 1 or {rank} of {PAD_MODES}")
+        lengths = [length + 2 * depth for length, depth in zip(self.shape, depths, strict=True)]
+        padded = np.empty((*values.shape[:-rank], *lengths))
+        interior: Any = (..., *map(slice, depths, map(operator.sub, lengths, depths)))
+        np.copyto(padded[interior], values, casting="safe")
+        if self._has_gang:
+            self._exchange_halo(padded, depths, modes)
+        for axis in range(rank):
+            self._fill_boundary(padded, axis, depths[axis], modes[axis], constant_value)
+        return padded
+
+    def compute_max(self, array: ArrayLike) -> float:
+        """Returns the largest value in the arrays of all tiles."""
+        # Adding 0 removes the sign of a zero. The XOR orders negative numbers as integers.
+        bits = np.array([np.max(array) + 0.0], np.float64).view(np.int64)
+        bits = self._reduce_integers(REDUCE_MAX, bits ^ (bits >> 63 & 2**63 - 1))
+        return float((bits ^ (bits >> 63 & 2**63 - 1)).view(np.float64)[0])
+
+    def sum_integers(self, array: ArrayLike) -> int:
+        """Returns the sum of the integer arrays of all tiles, modulo 2**64."""
+        total = np.asarray(array).astype(np.int64, casting="safe").sum()
+        return int(self._reduce_integers(REDUCE_SUM, np.array([total]))[0])
+
+    def _reduce_integers(self, reduction: int, values: NDArray[np.int64]) -> NDArray[np.int64]:
+        if not self._has_gang:
+            return values
+        buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, values.size).view(np.int64)
+        buffer[:] = values
+        call_gang(Message(Kind.REDUCE_INTEGERS, [reduction, values.size]))
+        return buffer.copy()
+
+    def _fill_boundary(
+        self, padded: Values, axis: int, depth: int, mode: str, constant_value: float
+    ) -> None:
+        """Writes the part of the halo that lies beyond the domain along `axis`."""
+        view = padded.swapaxes(0, axis - len(self.shape))
+        length = self._domain_shape[axis]
+        first_index = depth - self._begin[axis]  # In `view`, of the domain's first and last cell.
+        last_index = first_index + length - 1
+        if mode == "wrap":
+            if not self._has_gang:
+                view[:depth] = view[depth + np.arange(-depth, 0) % length]
+                view[depth + length :] = view[depth + np.arange(depth) % length]
+            return
+        if first_index > 0:
+            view[:first_index] = view[first_index] if mode == "edge" else constant_value
+        if last_index + 1 < len(view):
+            view[last_index + 1 :] = view[last_index] if mode == "edge" else constant_value
+
+    def _exchange_halo(self, padded: Values, depths: list[int], modes: list[str]) -> None:
+        rank = len(self.shape)
+        absent_axes = [0] * (2 - rank)
+        is_periodic = [int(mode == "wrap") for mode in modes]
+        outer_count = math.prod(padded.shape[:-rank])
+        halo = (*absent_axes, *depths, *absent_axes, *is_periodic, 0, outer_count, 1, 1)
+        if halo not in self._regions:
+            self._regions[halo] = self._list_regions(halo, depths)
+        sent, received = ([padded[index] for index in indexes] for indexes in self._regions[halo])
+        for region, packed_region in zip(sent, self._map_packed_regions(sent), strict=True):
+            packed_region[...] = region
+        call_gang(
+            Message(Kind.START_HALO_EXCHANGE, [*halo, *(region.nbytes for region in sent)]),
+            Message(Kind.FINISH_HALO_EXCHANGE, [*halo, *(region.nbytes for region in received)]),
+        )
+        for region, packed_region in zip(received, self._map_packed_regions(received), strict=True):
+            region[...] = packed_region
+
+    def _list_regions(self, halo: Sequence[int], depths: list[int]) -> HaloRegions:
+        _, sent_count, *corners = call_gang(Message(Kind.LIST_HALO_REGIONS, halo)).integers
+        origin = np.subtract(self._begin, depths)
+        regions = np.array(corners, int).reshape(-1, 2, 2)[..., -len(depths) :] - origin
+        indexes = [(..., *map(slice, begin, end)) for begin, end in regions.tolist()]
+        # The sources of the received regions lie between the two lists.
+        return HaloRegions(indexes[:sent_count], indexes[(len(indexes) + sent_count) // 2 :])
+
+    @staticmethod
+    def _map_packed_regions(regions: list[Values]) -> Iterator[Values]:
+        buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, sum(region.size for region in regions))
+        for region in regions:
+            yield buffer[: region.size].reshape(region.shape)
+            buffer = buffer[region.size :]
+
+
+class StateLayout:
+    """Where the variables lie in the flat array of a state or of one tile."""
+
+    def __init__(self, shapes: Mapping[str, tuple[int, ...]]) -> None:
+        offsets = [0, *itertools.accumulate(map(math.prod, shapes.values()))]
+        self.value_count = offsets[-1]
+        self._shapes = dict(shapes)
+        self._ranges = dict(zip(shapes, map(slice, offsets, offsets[1:]), strict=True))
+
+    def restrict_to_tile(self, tile: Tile) -> "StateLayout":
+        rank = len(tile.shape)
+        return StateLayout(
+            {name: shape[:-rank] + tile.shape for name, shape in self._shapes.items()}
+        )
+
+    def load_state(self, values: Values, names: Sequence[str]) -> State:
+        """Returns a copy, which the model may keep, or return under other names."""
+        copy = values[: self.value_count].copy()
+        return {name: copy[self._ranges[name]].reshape(self._shapes[name]) for name in names}
+
+    def store_state(self, state: object, names: Sequence[str], values: Values) -> None:
+        if not isinstance(state, Mapping) or state.keys() != set(names):
+            actual = list(state) if isinstance(state, Mapping) else type(state).__name__
+            raise TypeError(f"the model returned {actual}; expected a dict of {list(names)}")
+        for name in names:
+            array, shape = np.asarray(state[name]), self._shapes[name]
+            if array.shape != shape:
+                raise ValueError(f"{name!r} has shape={array.shape}; expected {shape}")
+            np.copyto(values[self._ranges[name]].reshape(shape), array, casting="safe")
+
+
+def find_tiled_shape(variables: Sequence[Field]) -> tuple[int, ...]:
+    """Returns the lengths of the last two dimensions, or the last one, that all variables share."""
+    for rank in (2, 1):
+        endings = {tuple(field.dimensions.items())[-rank:] for field in variables}
+        if len(endings) == 1 and len(ending := endings.pop()) == rank:
+            return tuple(length for _, length in ending)
+    dimensions = [list(field.dimensions) for field in variables]
+    raise ValueError(f"the variables have {dimensions=}; advance_tile needs the same last one")
+
+
+def make_start_time_field(model: Any) -> Field:
+    text = str(model.start_date)
+    try:
+        date = datetime.datetime.fromisoformat(text)
+        if date.tzinfo is not None or (date.month, date.day) == (2, 29):
+            raise ValueError
+    except ValueError:
+        expected = "'YYYY-MM-DD' or 'YYYY-MM-DD HH:MM:SS' in the noleap calendar, without a zone"
+        raise ValueError(f"start_date={text!r}; expected {expected}") from None
+    if not getattr(model, "step_duration_s", 0) > 0:
+        raise ValueError(f"start_date={text!r} needs a positive step_duration_s")
+    return Field({"time": 1}, (f"seconds since {date}", "time"), np.zeros(1), START_TIME_ROLE)
+
+
 class Instance:
     """The object of the user's class."""
 
     def __init__(self, model_class: Any, config: Config) -> None:
-        self._model = model_class(config)
+        model = self._model = model_class(config)
         config.is_valid = False
-        self._fields = config.fields
-        self._shapes = {
-            name: tuple(field.dimensions.values())
-            for name, field in config.fields.items()
-            if field.coordinate_values is None
-        }
-        if not self._shapes:
+        self._fields = list(config.fields.items())
+        variables = {name: field for name, field in self._fields if field.role == STATE_ROLE}
+        self._derived_names = config.derived_names
+        self._names = [name for name in variables if name not in self._derived_names]
+        if not self._names:
             raise ValueError("the model has no variable; expected a call of config.add_variable")
-        self._sizes = [math.prod(shape) for shape in self._shapes.values()]
-        self._shared_state: Values | None = None
+        if self._derived_names and not hasattr(model, "derive_variables"):
+            raise TypeError(
+                f"Model.derive_variables is missing; expected it for {self._derived_names}"
+            )
+        if getattr(model, "start_date", None) is not None:
+            self._fields.append(("time", make_start_time_field(model)))
+        self._layout = StateLayout(
+            {name: tuple(field.dimensions.values()) for name, field in variables.items()}
+        )
+        self._domain: Tile | None = None
+        if hasattr(model, "advance_tile"):
+            self._domain = Tile(find_tiled_shape(list(variables.values())))
+        self._tiles_by_layout_id: dict[int, Tile] = {}
+        self._first_step_index = config.first_step_index
 
     def describe_model(self) -> Message:
-        """Returns the answer to Kind.CREATE."""
-        model = self._model
+        """Returns the answer to Kind.CREATE, in the order of ModelInfoIndex."""
+        model, value_count = self._model, self._layout.value_count
         minimum, maximum = getattr(model, "value_range", (0, 0))
         costs = [model.coarse_relative_cost] if hasattr(model, "advance_coarse") else []
         numbers = map(float, [minimum, maximum, getattr(model, "step_duration_s", 0), *costs])
-        return Message(Kind.RETURN, [0, sum(self._sizes), len(costs)], list(numbers), ["coarse"])
+        is_daily = bool(getattr(model, "permits_daily_sampling", False))
+        integers = [0, value_count, len(costs), 0, 0, 0, 0, is_daily]
+        if self._domain is not None:
+            shape = (1, *self._domain.shape)[-2:]
+            min_size = np.broadcast_to(getattr(model, "min_tile_size", 1), len(self._domain.shape))
+            integers += [value_count // math.prod(shape), *shape, 1]
+            integers += [1, *map(operator.index, min_size)][-2:]
+        return Message(Kind.RETURN, integers, list(numbers), ["coarse"])
 
     def execute_call(self, call: Message) -> Sequence[float]:
         """Returns the numbers of its answer."""
-        steps = call.integers[1:3]
+        _, first_step_index, step_count, _, value_count = call.integers[:5]
+        values = map_values(STATE_BUFFER_DESCRIPTOR, value_count)
         match call.kind:
             case Kind.WRITE_INITIAL_STATE:
-                self._store_state(self._model.get_initial_state())
+                state = self._model.get_initial_state()
+                self._store_state(state, self._first_step_index, self._layout, self._domain, values)
             case Kind.ADVANCE_FINE:
-                self._store_state(self._model.advance_fine(self._load_state(), *steps))
+                self._solve_fine(call, values, self._layout, self._domain)
+            case Kind.ADVANCE_TILE:
+                tile = self._get_tile(call)
+                self._solve_fine(call, values, self._layout.restrict_to_tile(tile), tile)
             case Kind.ADVANCE_COARSE:
-                state, work = self._model.advance_coarse(self._load_state(), *steps)
-                self._store_state(state)
+                state = self._layout.load_state(values, self._names)
+                state, work = self._model.advance_coarse(state, first_step_index, step_count)
+                end_index = first_step_index + step_count
+                self._store_state(state, end_index, self._layout, self._domain, values)
                 return [float(work)]
             case Kind.GET_ERROR_BOUNDS:
-                lipschitz_bound, rounding_bound = self._model.get_error_bounds(*steps)
-                return [float(lipschitz_bound), float(rounding_bound)]
+                lipschitz, rounding = self._model.get_error_bounds(first_step_index, step_count)
+                return [float(lipschitz), float(rounding)]
             case Kind.DESCRIBE_FIELDS:
                 self._send_fields()
         return []
 
+    def _get_tile(self, call: Message) -> Tile:
+        assert self._domain is not None
+        layout_id, member_index, _, *corners = call.integers[5:]
+        if layout_id not in self._tiles_by_layout_id:
+            tile = Tile(self._domain.shape, corners[4 * member_index : 4 * member_index + 4])
+            self._tiles_by_layout_id = {layout_id: tile}
+        return self._tiles_by_layout_id[layout_id]
+
+    def _solve_fine(
+        self, call: Message, values: Values, layout: StateLayout, tile: Tile | None
+    ) -> None:
+        """With an output offset, stores the state after each step there, as channel.h describes."""
+        _, step_index, step_count, output_offset = call.integers[:4]
+        outputs = values[output_offset:].reshape(-1, layout.value_count)
+        call_step_count = step_count // len(outputs)
+        advance_state: Callable[..., object]
+        if tile is self._domain and hasattr(self._model, "advance_fine"):
+            advance_state, tile_arguments = self._model.advance_fine, []
+        else:
+            advance_state, tile_arguments = self._model.advance_tile, [tile]
+        for output in outputs:
+            state = layout.load_state(values, self._names)
+            result = advance_state(state, step_index, call_step_count, *tile_arguments)
+            step_index += call_step_count
+            self._store_state(result, step_index, layout, tile, output)
+            values = output
+        if tile is not self._domain:
+            work = step_count * layout.value_count / self._layout.value_count
+            call_gang(Message(Kind.REPORT_WORK, numbers=[work]))
+
+    def _store_state(
+        self, state: object, step_index: int, layout: StateLayout, tile: Tile | None, values: Values
+    ) -> None:
+        layout.store_state(state, self._names, values)
+        if self._derived_names:
+            arguments = [layout.load_state(values, self._names), step_index, *filter(None, [tile])]
+            layout.store_state(
+                self._model.derive_variables(*arguments), self._derived_names, values
+            )
+
     def _send_fields(self) -> None:
-        for name, (dimensions, labels, values) in self._fields.items():
+        for name, (dimensions, labels, values, role) in self._fields:
             if values is not None:
                 map_values(TRANSFER_BUFFER_DESCRIPTOR, values.size)[:] = values
-            is_coordinate = int(values is not None)  # Also the PararealFieldRole.
-            integers = [is_coordinate, is_coordinate, len(dimensions), *dimensions.values()]
+            integers = [role, values is not None, len(dimensions), *dimensions.values()]
             texts = [str(name), *labels, *dimensions]
             exchange_messages(Message(Kind.ADD_FIELD, integers, texts=texts))
-
-    def _get_shared_state(self) -> Values:
-        if self._shared_state is None:
-            self._shared_state = map_values(STATE_BUFFER_DESCRIPTOR, sum(self._sizes))
-        return self._shared_state
-
-    def _split_state(self, values: Values) -> State:
-        parts = np.split(values, np.cumsum(self._sizes)[:-1])
-        shapes = self._shapes
-        return {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
-
-    def _load_state(self) -> State:
-        """Returns a copy, which the model may keep, or return under other names."""
-        return self._split_state(self._get_shared_state().copy())
-
-    def _store_state(self, state: object) -> None:
-        views = self._split_state(self._get_shared_state())
-        if not isinstance(state, Mapping) or state.keys() != views.keys():
-            actual = list(state) if isinstance(state, Mapping) else type(state).__name__
-            raise TypeError(f"the model returned {actual}; expected a dict of {list(views)}")
-        for name, view in views.items():
-            values = np.asarray(state[name])
-            if values.shape != view.shape:
-                raise ValueError(f"{name!r} has shape={values.shape}; expected {view.shape}")
-            np.copyto(view, values, casting="safe")
 
 
 def format_error(error: BaseException) -> str:
@@ -380,7 +642,8 @@ def import_model_class(name: str, path: str) -> Any:
     spec: Any = importlib.util.spec_from_file_location(f"parareal_model_{name}", path)
     module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
-    for attribute in ("version", "get_initial_state", "advance_fine"):
+    solver_name = "advance_tile" if hasattr(module.Model, "advance_tile") else "advance_fine"
+    for attribute in ("version", "get_initial_state", solver_name):
         if not hasattr(module.Model, attribute):
             raise TypeError(f"Model.{attribute} is missing")
     return module.Model
@@ -399,7 +662,7 @@ class ModelServer:
         self._model_class = import_model_class(name, path)
         self._rejection_errors = get_rejection_errors(self._model_class)
         function_mask = 1 << Kind.DESCRIBE_FIELDS
-        for kind in (Kind.ADVANCE_COARSE, Kind.GET_ERROR_BOUNDS):
+        for kind in (Kind.ADVANCE_COARSE, Kind.ADVANCE_TILE, Kind.GET_ERROR_BOUNDS):
             function_mask |= hasattr(self._model_class, kind.name.lower()) << kind
         texts = [name, str(self._model_class.version)]
         self._description = Message(Kind.MODEL_LOADED, [function_mask], texts=texts)
@@ -425,6 +688,8 @@ class ModelServer:
         assert self._instance is not None
         try:
             return Message(Kind.RETURN, [0], self._instance.execute_call(call))
+        except SolveAbandoned:
+            return Message(Kind.RETURN, [FAILED_STATUS])
         except BaseException as error:
             print_solver_error(error)
             text = f"raised {format_error(error)}"
@@ -446,7 +711,7 @@ def main() -> None:
         server = ModelServer(name, path)
     except BaseException as error:
         integers = [isinstance(error, FILE_ERRORS)]
-        send_message(Message(Kind.LOAD_FAILED, integers, texts=[format_error(error)]))
+        send_messages(Message(Kind.LOAD_FAILED, integers, texts=[format_error(error)]))
         os._exit(1)
     server.serve_calls()
     os._exit(0)  # The model's threads and process pools might never end.

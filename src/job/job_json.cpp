@@ -17,6 +17,7 @@
 #include "job/data_set_name.h"
 #include "job/deadline.h"
 #include "job/delivery_target.h"
+#include "job/duration.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "job/parameter_json.h"
@@ -156,7 +157,6 @@ void read_optional_keys(JsonReader& job, pb::ModelSpecification& model) {
 }
 
 void read_problem(JsonReader& job, pb::Problem& problem) {
-  problem.set_step_count(job.get_integer("steps", 1, kMaxStepCount));
   problem.set_first_step_index(job.get_integer("first_step", 0, kMaxStepCount, 0));
   problem.set_slice_count(static_cast<int>(job.get_integer("slices", 1, kMaxSliceCount)));
   problem.set_tolerance(job.get_number("tolerance", 0, kMaxTolerance, kDefaultTolerance));
@@ -256,13 +256,12 @@ json format_model(const pb::ModelSpecification& model) {
   return table;
 }
 
-}  // namespace
-
-Result<pb::Job> parse_job(const json& document) {
-  JsonReader reader(document, "the job");
+pb::Job read_job(JsonReader& reader, const json& document) {
   pb::Job job;
   job.set_name(reader.get_text("name", kMaxNameSizeBytes, ""));
+  read_step_count(reader, job);
   read_problem(reader, *job.mutable_problem());
+  if (job.has_duration()) set_provisional_step_count(*job.mutable_problem());
   job.set_priority(read_priority(reader));
   job.set_deadline_at_ms(read_deadline_at_ms(reader));
   job.set_owner(reader.get_text("owner", kMaxNameSizeBytes, ""));
@@ -280,6 +279,35 @@ Result<pb::Job> parse_job(const json& document) {
   read_conditions(reader, job);
   read_data_set_ids(reader, job);
   read_cost(reader.get_object("cost"), job);
+  return job;
+}
+
+// A client derives these from a job file, whose author does not need them.
+constexpr std::array<std::string_view, 11> kClientKeys{
+    "model_bundle",          "optional_model_keys",
+    "predecessor_run_id",    "awaits_predecessor",
+    "inherited_error_bound", "inherits_output",
+    "inherits_edges",        "predecessor_slice",
+    "min_client_format",     "initial_state_description",
+    "data_set_ids"};
+
+}  // namespace
+
+Result<void> check_job_file_keys(const json& document) {
+  JsonReader job_reader(document, "the job");
+  read_job(job_reader, document);
+  JsonReader reader(document, "the job");
+  for (const std::string& key : job_reader.get_read_keys()) {
+    if (document.contains(key) || std::ranges::count(kClientKeys, key) == 0) reader.get_value(key);
+  }
+  for (const char* key : {"continue_from", "ensemble"}) reader.get_value(key);
+  reader.refuse_unread_keys();
+  return reader.get_result();
+}
+
+Result<pb::Job> parse_job(const json& document) {
+  JsonReader reader(document, "the job");
+  pb::Job job = read_job(reader, document);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   RETURN_IF_ERROR(validate_problem(job.problem()));

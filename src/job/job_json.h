@@ -17,6 +17,9 @@ inline constexpr double kDefaultTolerance = 1e-3;
 // with kInvalidArgument and a message that names the key, its value and the allowed range.
 Result<pb::Job> parse_job(const nlohmann::json& document);
 
+// Refuses an unknown top-level key of a job file, and lists those that its author may use.
+Result<void> check_job_file_keys(const nlohmann::json& document);
+
 // parse_job and complete_problem restore `job` from the result, given the same model version.
 nlohmann::json format_job(const pb::Job& job);
 

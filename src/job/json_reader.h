@@ -51,6 +51,7 @@ class JsonReader {
   // Returns nullptr if `key` is absent.
   const nlohmann::json* get_value(const std::string& key);
 
+  const std::vector<std::string>& get_read_keys() const { return read_keys_; }
   // The keys that no getter has asked for.
   std::vector<std::string> get_unread_keys() const;
   // Takes precedence over a missing key, of which a misspelt one is the usual cause.

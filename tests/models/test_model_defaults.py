@@ -124,3 +124,26 @@ def test_reenabled_option_keeps_its_key_and_input(
     cluster.run("wait", run_id)
     cluster.run("fetch", run_id, "--chain", "--raw", tmp_path, "--output", tmp_path / "chain.nc")
     assert read_state(tmp_path / "slice_00003.f64")[0] == 400
+
+
+@pytest.mark.parametrize(
+    ("output", "create_body", "has_warning"),
+    [
+        ({}, "", True),
+        ({"sampling": 1}, "", False),
+        ({}, "info->permits_daily_sampling = 1;", False),
+    ],
+)
+def test_default_that_calls_the_solver_at_every_step_gets_a_warning(
+    model_environment, model_directory, make_job, tmp_path, output, create_body, has_warning
+):
+    log_path = tmp_path / "calls"
+    fine_body = f'FILE* log = fopen("{log_path}", "a"); fputc(0, log); fclose(log);'
+    create_body += "info->step_duration_s = 3600;"
+    compile_slab_plugin(model_directory, fine_body, create_body=create_body)
+    step_count = 59 * 24
+    job_path = make_job(**SLAB_JOB | {"steps": step_count, "output": {"means": "month"} | output})
+    client = Client(environment=model_environment)
+    process = client.run("serial", job_path, "--output", tmp_path / "means.nc")
+    assert ("output.sampling" in process.stderr) == has_warning
+    assert (log_path.stat().st_size >= step_count) == (has_warning or bool(output))

@@ -28,6 +28,7 @@ Result<void> check_tables(json document) {
   for (const char* key : {"cost", "ensemble", "output", "scheme", "tolerances"})
     document.erase(key);
   for (const char* key : {"inputs", "region"}) document["model"].erase(key);
+  document.erase("duration");
   document.update({{"steps", 1}, {"slices", 1}});
   RETURN_IF_ERROR(parse_job(document));
   return {};

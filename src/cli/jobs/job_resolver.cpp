@@ -5,11 +5,13 @@
 
 #include "cli/jobs/command_job.h"
 #include "cli/jobs/job_bundle.h"
+#include "cli/jobs/job_description.h"
 #include "cli/jobs/job_inheritance.h"
 #include "cli/jobs/resubmission.h"
 #include "cli/jobs/stored_input_report.h"
 #include "job/command_json.h"
 #include "job/deadline.h"
+#include "job/duration.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
@@ -24,6 +26,17 @@ using Kind = ContinuationSource::Kind;
 std::string get_user_name() {
   const passwd* user = getpwuid(getuid());
   return user != nullptr ? user->pw_name : std::to_string(getuid());
+}
+
+Result<void> resolve_duration(LoadedJob& job) {
+  LoadedJob clock_job = job;
+  clock_job.job = make_clock_job(job.job);
+  if (job.get_problem().model().has_command()) {
+    RETURN_IF_ERROR(complete_command_job(clock_job));
+  } else {
+    RETURN_IF_ERROR(describe_model(clock_job));
+  }
+  return apply_duration(clock_job.job.state_description().clock(), job.job);
 }
 
 Result<std::vector<std::string>> validate_job(ModelRules& rules, const json& given_document,
@@ -63,6 +76,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
                                                           const std::string& request_id,
                                                           const json& varied_keys, LoadedJob& job) {
   RETURN_IF_ERROR(apply_file_defaults(path, document));
+  RETURN_IF_ERROR(check_job_file_keys(document));
   RETURN_IF_ERROR(resolve_deadline(start_time_s_, document));
   const json given_document = document;
   RETURN_IF_ERROR(read_model_source(document, path.parent_path(), job));
@@ -97,6 +111,8 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
   store_input_report(inherited_report, job);
   inputs_.share_arrays(job.arrays);
   assign_data_set_ids(job);
+  if (warnings && job.job.has_duration() && job.missing_keys.empty())
+    RETURN_IF_ERROR(resolve_duration(job));
   if (warnings) std::ranges::move(bundle_warnings, std::back_inserter(*warnings));
   return warnings;
 }

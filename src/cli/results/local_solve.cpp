@@ -12,6 +12,7 @@
 #include "job/bundle_json.h"
 #include "job/certificate_json.h"
 #include "job/initial_error.h"
+#include "job/job_warnings.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
@@ -76,7 +77,8 @@ Result<void> write_serial_states(ModelInstance& model, const pb::Problem& proble
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
     if (output.needs_diagnostics()) {  // Only ends of slices are then selected.
       Result<std::vector<double>> diagnostics = advance_and_sample(
-          problem, slice_index, state, std::bind_front(&ModelInstance::advance_fine, &model));
+          problem, slice_index, state,
+          std::bind_front(&ModelInstance::advance_observed, &model, /*gang=*/nullptr));
       RETURN_IF_ERROR(diagnostics);
       state_step = get_end_step_index(problem, slice_index);
       RETURN_IF_ERROR(check_finite_state(state, state_step));
@@ -129,6 +131,7 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
+  if (output.needs_diagnostics()) print_warnings(job.source, get_output_warnings(job.job));
   RETURN_IF_ERROR(write_serial_states(**model, problem, output));
   RETURN_IF_ERROR((*model)->check_results());
   // A serial solve has no jump, so its only error is the inherited one.
@@ -141,7 +144,7 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
 
 Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutput& output) {
   const pb::Problem& problem = job.get_problem();
-  print_warnings(job.source, get_problem_warnings(problem));
+  print_warnings(job.source, get_job_warnings(job.job));
   const Result<const PararealModel*> model = load_job_model(job);
   RETURN_IF_ERROR(model);
   BackgroundWriter writer(output);

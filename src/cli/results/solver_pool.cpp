@@ -5,11 +5,12 @@
 namespace parareal::cli {
 
 Result<void> SolverPool::advance_fine(std::span<double> state, int64_t first_step_index,
-                                      int64_t step_count) {
+                                      int64_t step_count, const StepObserver& observe_state) {
   if (step_count == 0) return {};
   Result<std::unique_ptr<ModelInstance>> model = acquire_model();
   RETURN_IF_ERROR(model);
-  RETURN_IF_ERROR((*model)->advance_fine(state, first_step_index, step_count));
+  RETURN_IF_ERROR((*model)->advance_observed(/*gang=*/nullptr, state, first_step_index, step_count,
+                                             observe_state));
   RETURN_IF_ERROR((*model)->check_results());
   const std::lock_guard lock(mutex_);
   idle_models_.push_back(*std::move(model));

@@ -18,7 +18,8 @@ class SolverPool {
   int get_solver_count() const { return solver_count_; }
 
   // Thread-safe. Creates an instance if none is idle, so an unused pool needs no memory.
-  Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
+  Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count,
+                            const StepObserver& observe_state = nullptr);
 
  private:
   Result<std::unique_ptr<ModelInstance>> acquire_model();

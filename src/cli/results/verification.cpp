@@ -169,9 +169,9 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
     return state ? compute_weighted_distance(problem, *state, serial_state) : 0;
   };
   const double start_error = measure_error(slice.start_state);
-  const Result<std::vector<double>> serial_diagnostics =
-      advance_and_sample(problem, certificate.slice_index(), serial_state,
-                         std::bind_front(&ModelInstance::advance_fine, result.get_model()));
+  const Result<std::vector<double>> serial_diagnostics = advance_and_sample(
+      problem, certificate.slice_index(), serial_state,
+      std::bind_front(&ModelInstance::advance_observed, result.get_model(), /*gang=*/nullptr));
   RETURN_IF_ERROR(serial_diagnostics);
   const double end_error = measure_error(slice.output);
   const double bound = certificate.error_bound();

@@ -197,6 +197,20 @@ void add_field(void* /*host*/, const PararealField* field) {
   link.exchange_messages(message);
 }
 
+// `advance_state(first_step_index, step_count)` updates `state`. See CallIndex.
+int32_t solve_steps(const Message& call, double* state, const auto& advance_state) {
+  const int64_t step_index = call.get_integer(kFirstStepIndex);
+  const int64_t step_count = call.get_integer(kStepCount);
+  const int64_t output_offset = call.get_integer(kOutputOffset);
+  if (output_offset == 0) return advance_state(step_index, step_count);
+  const int64_t value_count = (call.get_integer(kBufferValueCount) - output_offset) / step_count;
+  for (int64_t index = 0; index < step_count; ++index) {
+    if (const int32_t status = advance_state(step_index + index, 1)) return status;
+    std::copy_n(state, value_count, state + output_offset + index * value_count);
+  }
+  return 0;
+}
+
 class LibraryServer {
  public:
   explicit LibraryServer(const PararealModel& model) : model_(model) {}
@@ -261,7 +275,9 @@ class LibraryServer {
       case MessageKind::kWriteInitialState:
         return model_.write_initial_state(instance_, state);
       case MessageKind::kAdvanceFine:
-        return model_.advance_fine(instance_, state, step_index, step_count);
+        return solve_steps(call, state, [&](int64_t first_index, int64_t count) {
+          return model_.advance_fine(instance_, state, first_index, count);
+        });
       case MessageKind::kAdvanceCoarse:
         return model_.advance_coarse(instance_, solver_index, state, step_index, step_count,
                                      first_result);
@@ -275,8 +291,11 @@ class LibraryServer {
       case MessageKind::kDescribeFields:
         return model_.describe_fields(instance_, add_field, nullptr);
       case MessageKind::kAdvanceTile:
-        return model_.advance_tile(instance_, gang_.begin_call(call), solver_index, state,
-                                   step_index, step_count, first_result);
+        return solve_steps(call, state,
+                           [&, gang = gang_.begin_call(call)](int64_t first_index, int64_t count) {
+                             return model_.advance_tile(instance_, gang, solver_index, state,
+                                                        first_index, count, first_result);
+                           });
       case MessageKind::kEstimateCoarse:
         return model_.estimate_coarse(instance_, solver_index, step_index, step_count, first_result,
                                       second_result);

@@ -447,14 +447,7 @@ Result<void> ModelInstance::check_status(int32_t status, std::string_view functi
     return reads.error();
   }
   if (status == 0) {
-    if (proxy_instance_ && !is_within_range(output)) {
-      record_fault(
-          make_error(ErrorCode::kModelFailure,
-                     "{} of model {} gave a non-finite value; expected finite values, or a "
-                     "declared rejection (PARAREAL_REJECTED, or rejection_errors in "
-                     "Python) if the solver diverges",
-                     function_name, model_.name));
-    }
+    check_output(function_name, output);
     return {};
   }
   has_failed_call_ = true;
@@ -464,6 +457,16 @@ Result<void> ModelInstance::check_status(int32_t status, std::string_view functi
   }
   Error error = proxy_instance_->describe_failure(function_name, status);
   return status == PARAREAL_REJECTED ? error : record_fault(std::move(error));
+}
+
+void ModelInstance::check_output(std::string_view function_name, std::span<const double> output) {
+  if (proxy_instance_ && !is_within_range(output)) {
+    record_fault(make_error(ErrorCode::kModelFailure,
+                            "{} of model {} gave a non-finite value; expected finite values, or a "
+                            "declared rejection (PARAREAL_REJECTED, or rejection_errors in "
+                            "Python) if the solver diverges",
+                            function_name, model_.name));
+  }
 }
 
 Error ModelInstance::record_fault(Error error) {
@@ -519,6 +522,33 @@ Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_
   input_store_.start_solve({{first_step_index, step_count}});
   return check_status(model_.advance_fine(instance_, state.data(), first_step_index, step_count),
                       "advance_fine", state);
+}
+
+Result<void> ModelInstance::advance_observed(const PararealGang* gang, std::span<double> state,
+                                             int64_t first_step_index, int64_t step_count,
+                                             const StepObserver& observe_state) {
+  const auto advance_state = [&](int64_t step_index, int64_t count) -> Result<void> {
+    if (gang == nullptr) return advance_fine(state, step_index, count);
+    RETURN_IF_ERROR(advance_tile(*gang, PARAREAL_FINE_SOLVER_INDEX, state, step_index, count));
+    return {};
+  };
+  if (!observe_state) return advance_state(first_step_index, step_count);
+  if (proxy_instance_ == nullptr) {
+    for (int64_t offset = 0; offset < step_count; ++offset) {
+      RETURN_IF_ERROR(advance_state(first_step_index + offset, 1));
+      observe_state(state);
+    }
+    return {};
+  }
+  const std::string_view function_name = gang ? "advance_tile" : "advance_fine";
+  input_store_.start_solve({{first_step_index, step_count}});
+  const auto check_state = [&](std::span<const double> step_state) {
+    if (gang == nullptr) check_output(function_name, step_state);
+    observe_state(step_state);
+  };
+  return check_status(
+      proxy_instance_->advance_by_steps(gang, state, first_step_index, step_count, check_state),
+      function_name);
 }
 
 Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,

@@ -60,6 +60,11 @@ class ModelInstance {
   Result<std::vector<ModelField>> describe_fields();
   Result<void> write_initial_state(std::span<double> state);
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
+  // As advance_fine or, with a `gang`, advance_tile with the fine solver. With `observe_state`, the
+  // model gets one call per step.
+  Result<void> advance_observed(const PararealGang* gang, std::span<double> state,
+                                int64_t first_step_index, int64_t step_count,
+                                const StepObserver& observe_state);
   // As advance_fine, and fails if the output is not finite.
   Result<void> advance_fine_checked(std::span<double> state, int64_t first_step_index,
                                     int64_t step_count);
@@ -121,6 +126,7 @@ class ModelInstance {
   Result<void> accept_initial_state(const PararealArray& state);
   Result<void> check_status(int32_t status, std::string_view function_name,
                             std::span<const double> output = {});
+  void check_output(std::string_view function_name, std::span<const double> output);
   // Returns `error`.
   Error record_fault(Error error);
   Result<double> validate_work(double work, std::string_view function_name);

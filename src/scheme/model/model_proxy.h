@@ -5,9 +5,11 @@
 
 #include <limits>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "common/result.h"
+#include "scheme/output/step_observer.h"
 
 namespace parareal {
 
@@ -16,6 +18,11 @@ class ProxyInstance {
  public:
   virtual ~ProxyInstance() = default;
 
+  // As one call per step of advance_fine or, with a `gang`, of advance_tile with the fine solver.
+  // Returns the first nonzero status.
+  virtual int32_t advance_by_steps(const PararealGang* gang, std::span<double> state,
+                                   int64_t first_step_index, int64_t step_count,
+                                   const StepObserver& observe_state) = 0;
   // Describes the last call, which has returned the nonzero `status`.
   virtual Error describe_failure(std::string_view function_name, int32_t status) const = 0;
   // Whether its process has ended, so that all calls fail.

@@ -30,7 +30,8 @@ class TaskExecution {
         task_(task),
         inputs_(inputs),
         advance_fine_(advance_fine ? advance_fine
-                                   : std::bind_front(&ModelInstance::advance_fine, &model)) {}
+                                   : std::bind_front(&ModelInstance::advance_observed, &model,
+                                                     /*gang=*/nullptr)) {}
 
   TaskOutput run() && {
     Result<void> status = dispatch();
@@ -188,7 +189,7 @@ class TaskExecution {
         steps.step_count - std::clamp<int64_t>(task_.omitted_step_count(), 0, steps.step_count - 1);
     State state = copy_to_vector(inputs_[0]);
     add_work(static_cast<double>(step_count));
-    RETURN_IF_ERROR(advance_fine_(state, steps.first_step_index, step_count));
+    RETURN_IF_ERROR(advance_fine_(state, steps.first_step_index, step_count, nullptr));
     output_.result.set_sample_digest(describe_blob(state).digest());
     return {};
   }

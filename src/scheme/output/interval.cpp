@@ -27,8 +27,6 @@ constexpr std::array<UnitProperties, 5> kUnits{{{"step", 0, 0},
                                                 {"month", 365 * kSecondsPerDay / 12, 1},
                                                 {"year", 365 * kSecondsPerDay, 12}}};
 constexpr double kMinMonthDurationS = 28 * kSecondsPerDay;
-// A step that ends on a boundary, except for the rounding of step_duration_s, is that boundary.
-constexpr double kBoundaryToleranceSteps = 1e-6;
 
 }  // namespace
 

@@ -9,6 +9,9 @@
 
 namespace parareal {
 
+// A step that ends on a boundary, except for the rounding of step_duration_s, is that boundary.
+inline constexpr double kBoundaryToleranceSteps = 1e-6;
+
 // Parses a unit with an optional count, such as "month", "6 hours" or "100 steps".
 std::optional<pb::OutputInterval> parse_interval(const std::string& text);
 std::string format_interval(const pb::OutputInterval& interval);

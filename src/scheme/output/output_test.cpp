@@ -50,9 +50,13 @@ class OutputTest : public testing::Test {
 
   // Advances a state that holds the values of these indexes.
   static StepFunction make_step_function(const std::vector<int64_t>& indexes) {
-    return [indexes](std::span<double> state, int64_t first_step_index, int64_t step_count) {
-      std::ranges::transform(indexes, state.begin(),
-                             std::bind_front(get_exact_value, first_step_index + step_count));
+    return [indexes](std::span<double> state, int64_t first_step_index, int64_t step_count,
+                     const StepObserver& observe_state) {
+      for (int64_t count = observe_state ? 1 : step_count; count <= step_count; ++count) {
+        std::ranges::transform(indexes, state.begin(),
+                               std::bind_front(get_exact_value, first_step_index + count));
+        if (observe_state) observe_state(state);
+      }
       return Result<void>();
     };
   }

@@ -44,6 +44,9 @@ class SliceSampler {
         record_size_(count_segment_values(segments_)),
         records_(list_planned_records(problem, slice_index)),
         mean_count_(std::ranges::count_if(records_, &PlannedRecord::is_mean)),
+        samples_every_step_(mean_count_ > 0 &&
+                            get_min_step_count(problem.output_request().sampling(),
+                                               problem.output_plan().clock()) == 1),
         snapshot_index_(mean_count_) {
     // -0.0 + x is x for every x, so a snapshot keeps the sign of a zero.
     if (!records_.empty()) diagnostics_.assign(records_.size() * record_size_ + 1, -0.0);
@@ -52,16 +55,20 @@ class SliceSampler {
   Result<std::vector<double>> run_slice(std::span<double> state,
                                         const StepFunction& advance_state) && {
     const int64_t end = steps_.first_step_index + steps_.step_count;
-    for (int64_t step_index = steps_.first_step_index; step_index < end;) {
+    int64_t step_index = steps_.first_step_index;
+    if (samples_every_step_) {
+      RETURN_IF_ERROR(advance_state(
+          state, step_index, steps_.step_count, [&](std::span<const double> step_state) {
+            const int64_t sample_index = find_sample_step_index(step_index);
+            record_step(++step_index, sample_index, step_state);
+          }));
+    }
+    while (step_index < end) {
       const int64_t sample_step_index = find_sample_step_index(step_index);
       const int64_t next = std::min({sample_step_index, get_snapshot_step_index(), end});
-      RETURN_IF_ERROR(advance_state(state, step_index, next - step_index));
+      RETURN_IF_ERROR(advance_state(state, step_index, next - step_index, nullptr));
       step_index = next;
-      if (step_index == sample_step_index) {
-        add_sample(mean_index_, state);
-        if (--records_[mean_index_].sample_count == 0) ++mean_index_;
-      }
-      if (step_index == get_snapshot_step_index()) add_sample(snapshot_index_++, state);
+      record_step(step_index, sample_step_index, state);
     }
     if (!diagnostics_.empty()) diagnostics_.back() = max_magnitude_;
     if (is_within_range(diagnostics_, {-max_value_, max_value_})) return std::move(diagnostics_);
@@ -72,6 +79,14 @@ class SliceSampler {
   }
 
  private:
+  void record_step(int64_t step_index, int64_t sample_step_index, std::span<const double> state) {
+    if (step_index == sample_step_index) {
+      add_sample(mean_index_, state);
+      if (--records_[mean_index_].sample_count == 0) ++mean_index_;
+    }
+    if (step_index == get_snapshot_step_index()) add_sample(snapshot_index_++, state);
+  }
+
   int64_t find_sample_step_index(int64_t step_index) const {
     if (mean_index_ == mean_count_) return kNoStepIndex;
     return sampling_.get_midpoint(sampling_.find_next_midpoint_index(step_index));
@@ -98,6 +113,7 @@ class SliceSampler {
   const size_t record_size_;
   std::vector<PlannedRecord> records_;  // Each mean counts its remaining samples.
   const size_t mean_count_;
+  const bool samples_every_step_;
   size_t mean_index_ = 0;
   size_t snapshot_index_;
   std::vector<double> diagnostics_;

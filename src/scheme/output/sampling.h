@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "scheme/output/region.h"
+#include "scheme/output/step_observer.h"
 
 namespace parareal {
 
-// As ModelInstance::advance_fine.
-using StepFunction = std::function<Result<void>(std::span<double> state, int64_t first_step_index,
-                                                int64_t step_count)>;
+// As ModelInstance::advance_observed.
+using StepFunction =
+    std::function<Result<void>(std::span<double> state, int64_t first_step_index,
+                               int64_t step_count, const StepObserver& observe_state)>;
 
 // Advances `state` over the slice and returns its packed diagnostics. A slice without any takes
 // one call of `advance_state`.

@@ -11,14 +11,13 @@ namespace {
 
 constexpr std::string_view kOutputDescription = "the output of advance_tile";
 
-Result<double> advance_tile(ModelInstance& model, TileGang& gang, int solver_index,
-                            std::span<double> tile_state, StepRange steps) {
-  Result<double> work = model.advance_tile(gang.get_interface(), solver_index, tile_state,
-                                           steps.first_step_index, steps.step_count);
+// The gang's error is the cause of the model's.
+template <typename Value>
+Result<Value> check_call(TileGang& gang, Result<Value> outcome) {
   RETURN_IF_ERROR(gang.get_status());
-  RETURN_IF_ERROR(work);
+  RETURN_IF_ERROR(outcome);
   RETURN_IF_ERROR(gang.check_no_pending_exchange("returned"));
-  return work;
+  return outcome;
 }
 
 Result<double> solve_fine_tile(ModelInstance& model, const pb::Problem& problem, int slice_index,
@@ -26,10 +25,9 @@ Result<double> solve_fine_tile(ModelInstance& model, const pb::Problem& problem,
                                std::vector<double>* diagnostics) {
   RETURN_IF_ERROR(check_start_state(model, tile_state));
   const auto advance_state = [&](std::span<double> state, int64_t first_step_index,
-                                 int64_t step_count) -> Result<void> {
-    RETURN_IF_ERROR(advance_tile(model, gang, PARAREAL_FINE_SOLVER_INDEX, state,
-                                 {first_step_index, step_count}));
-    return {};
+                                 int64_t step_count, const StepObserver& observe_state) {
+    return check_call(gang, model.advance_observed(&gang.get_interface(), state, first_step_index,
+                                                   step_count, observe_state));
   };
   Result<std::vector<double>> values = advance_and_sample_tile(
       problem, slice_index, model.get_info().tiling, gang.get_tile(), tile_state, advance_state);
@@ -59,8 +57,10 @@ Result<double> solve_tile(ModelInstance& model, const pb::Problem& problem, cons
   if (is_fine)
     return solve_fine_tile(model, problem, task.slice_index(), gang, tile_state, diagnostics);
 
+  const StepRange steps = get_task_steps(problem, task);
   const Result<double> work =
-      advance_tile(model, gang, solver_index, tile_state, get_task_steps(problem, task));
+      check_call(gang, model.advance_tile(gang.get_interface(), solver_index, tile_state,
+                                          steps.first_step_index, steps.step_count));
   RETURN_IF_ERROR(work);
   RETURN_IF_ERROR(check_finite(tile_state, kOutputDescription));
   clamp_state(tile_state, model.get_value_range());
