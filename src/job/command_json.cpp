@@ -16,6 +16,7 @@ using Texts = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr size_t kMaxTextSizeBytes = 4096;
 constexpr size_t kMaxElementCount = 256;
+constexpr int kMaxStartYear = 99'999;
 constexpr double kMinStepDurationS = 1e-12;
 constexpr double kMaxStepDurationS = 1e12;
 constexpr double kMaxProgressTimeoutS = 30 * 86400;
@@ -119,7 +120,8 @@ void read_clock(JsonReader& table, pb::CommandModel& model) {
   model.set_calendar(calendar.get_kind());
   if (table.get_value("start_date") == nullptr) return;
   const std::optional<Date> date = parse_date(table.get_text("start_date", kMaxTextSizeBytes));
-  if (!date || !calendar.has_date(*date) || model.dt_s() == 0) {
+  if (!date || std::abs(date->year) > kMaxStartYear || !calendar.has_date(*date) ||
+      model.dt_s() == 0) {
     return table.refuse_value(
         "start_date", "a date of model.calendar, such as \"2000-01-01\", and the key model.dt_s");
   }

@@ -114,6 +114,8 @@ echo "$table $1 {{end_date}} {{levels:.1f}}" > report.txt
         ({"state": ["restart.{{start_step}}"]}, {}, "start_step is not defined here"),
         ({"variables": {}}, {}, "run.sh.template: the placeholder 'increment' is invalid"),
         ({"variables": {"increment": 1, "typo": 2}}, {}, "unknown key model.variables.typo"),
+        ({"start_date": "2001-02-29", "dt_s": 60}, {}, "expected a date of model.calendar"),
+        ({"start_date": "2001-01-01", "dt_s": 1e12}, {"steps": 100}, "s after model.start_date"),
         ({"step_multiple": 2}, {}, "above the [model] table"),
         ({}, {"step_multiple": 4}, "slices=4 is invalid; expected at most 2"),
         ({}, {"output": {"snapshots": 2}}, "cannot have [output]"),

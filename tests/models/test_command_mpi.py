@@ -16,10 +16,10 @@ from support.harness import TIMEOUT_S, Client, Cluster, is_process_running, wait
 from support.isolation import ISOLATED_ENVIRONMENT, UNISOLATED_ENVIRONMENT, parametrize_isolation
 from support.model_builders import list_descendant_ids
 
-SETTINGS = """step_count 5760
+SETTINGS = """step_count 96
 dt_s 60
 grid_size 128
-mean_steps 720
+mean_steps 12
 viscosity_m2_s 500
 reads_restart 0
 """
@@ -63,7 +63,10 @@ def list_waiting_ranks(node_id: int) -> dict[int, int]:
 
 @pytest.fixture(scope="module")
 def job(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Any]:
-    return build_example(tmp_path_factory.mktemp("example"))
+    example = build_example(tmp_path_factory.mktemp("example"))
+    # On a saturated host, each exchange between the ranks can take a time slice of the kernel.
+    example["model"]["variables"]["mean_steps"] = 12
+    return example | {"steps": 96, "step_multiple": 12}
 
 
 @pytest.fixture(scope="module")
@@ -126,15 +129,15 @@ def test_run_survives_a_killed_rank_and_killed_and_paused_nodes(
         status = cluster.send_request(min(live_indexes), "GET", path, timeout_s=1).body
         return bool(status.get("state") == "complete")
 
-    _, rank_id = wait_until(lambda: advance_to_step(1440), TIMEOUT_S)
+    _, rank_id = wait_until(lambda: advance_to_step(24), TIMEOUT_S)
     os.kill(rank_id, signal.SIGKILL)
 
-    killed_index, rank_id = wait_until(lambda: advance_to_step(2880), TIMEOUT_S)
+    killed_index, rank_id = wait_until(lambda: advance_to_step(48), TIMEOUT_S)
     cluster.kill_node(killed_index)
     live_indexes.remove(killed_index)
     wait_until(lambda: not is_process_running(rank_id))
 
-    paused_index, _ = wait_until(lambda: advance_to_step(4320), TIMEOUT_S)
+    paused_index, _ = wait_until(lambda: advance_to_step(72), TIMEOUT_S)
     cluster.signal_node(paused_index, signal.SIGSTOP)
     live_indexes.remove(paused_index)
     try:

@@ -48,6 +48,15 @@ Result<void> validate_step_multiple(const pb::Problem& problem) {
 
 Result<void> validate_command_problem(const pb::Problem& problem) {
   const pb::ModelSpecification& model = problem.model();
+  constexpr double kMaxDatedTimeS = 3e13;
+  const auto end_step_index =
+      static_cast<double>(problem.first_step_index() + problem.step_count());
+  if (const double time_s = end_step_index * model.command().dt_s();
+      !model.command().start_date().empty() && time_s > kMaxDatedTimeS) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the run ends {:g} s after model.start_date; expected at most {:g} s", time_s,
+                      kMaxDatedTimeS);
+  }
   const bool has_other_input = std::ranges::any_of(model.inputs(), [](const pb::ModelInput& input) {
     return input.name() != "initial_state" || input.is_series();
   });
