@@ -156,6 +156,9 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
       reader.get_integer("input_cache_mib", 0, int64_t{1} << 30,
                          std::max(1024, 128 * config.node.solve_slot_count))
       << 20;
+  config.node.import_timeout = std::chrono::seconds(reader.get_integer(
+      "import_timeout_s", 1, 30 * 86'400,
+      std::chrono::duration_cast<std::chrono::seconds>(config.node.import_timeout).count()));
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);

@@ -1,6 +1,7 @@
 """Data sets while imports are interrupted, and storage nodes fail, leave or are recovered."""
 
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -17,7 +18,7 @@ from support.data_sets import (
 )
 from support.harness import Cluster, wait_until
 from support.network import start_proxy
-from support.scenarios import HEARTBEAT_OPTIONS, kill_nodes
+from support.scenarios import HEARTBEAT_INTERVAL_S, HEARTBEAT_OPTIONS, kill_nodes
 
 FULL_PART_SIZE_BYTES = 4 << 20
 
@@ -88,15 +89,38 @@ def test_three_copies_survive_two_lost_disks_at_a_time(
     assert_readable(cluster, directory)
 
 
-def test_lost_part_fails_runs_until_the_import_is_repeated(
-    start_cluster: StartCluster, directory: Path
-) -> None:
-    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
-    import_forcing(cluster, directory)
+def destroy_part(cluster: Cluster) -> str:
     blobs = list_blobs(cluster)
     digest = next(digest for digest in blobs if blobs[digest] == FULL_PART_SIZE_BYTES)
     for path in find_blob_files(cluster, digest).values():
         path.write_bytes(bytes(FULL_PART_SIZE_BYTES))
+    return digest
+
+
+def test_run_waits_for_the_repeated_import_of_a_lost_part(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    import_forcing(cluster, directory)
+    digest = destroy_part(cluster)
+    run_id = cluster.submit(write_reading_job(directory))
+    wait_until(lambda: digest in cluster.get_status(run_id).get("stall_cause", ""))
+    time.sleep(40 * HEARTBEAT_INTERVAL_S)  # A job's own input counts as lost after 30 intervals.
+    import_forcing(cluster, directory)
+    cluster.run("wait", run_id)
+    cluster.run("verify", run_id, "--serial")
+
+
+def test_lost_part_fails_runs_until_the_import_is_repeated(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    cluster.stop_nodes()
+    for node_index in range(4):
+        cluster.configure_node(node_index, import_timeout_s=2)
+    cluster.start_nodes()
+    import_forcing(cluster, directory)
+    digest = destroy_part(cluster)
     run_id = cluster.submit(write_reading_job(directory))
     error = cluster.wait_for_state(run_id, "failed", "complete")["error"]
     assert error["code"] == "input_lost"

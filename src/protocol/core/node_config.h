@@ -33,6 +33,8 @@ struct NodeConfig {
   std::string cpu_class{};
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
   int64_t input_cache_size_bytes = int64_t{1} << 30;
+  // How long a run waits for the repeated import of a data set's lost part.
+  Duration import_timeout = std::chrono::hours(12);
   // The get_model_id of each built-in model, and the name of each registered one.
   std::vector<std::string> models;
   std::vector<std::string> bundle_runtimes;  // Each get_bundle_runtime that the node accepts.

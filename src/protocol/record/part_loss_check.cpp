@@ -44,13 +44,13 @@ std::string PartLossCheck::describe_wait() const {
 std::optional<pb::Failure> PartLossCheck::find_loss() const {
   const Runtime& runtime = context_.runtime;
   for (const auto& [digest, denials] : denials_) {
-    if (denials.last_time - denials.first_time < runtime.get_duration(kInputLossTimeout) ||
+    if (denials.last_time - denials.first_time < runtime.get_config().import_timeout ||
         runtime.has_elapsed(denials.last_time, kQuorumTimeout)) {
       continue;
     }
     return make_failure("input_lost",
                         fmt::format("every copy of the part sha256={} of {} is lost; repeat the "
-                                    "import of its data set, if it has one, and submit again",
+                                    "import of its data set, if it has one, and retry the run",
                                     format_hex(digest), denials.input_name));
   }
   return std::nullopt;

@@ -14,7 +14,7 @@ class PartLossCheck {
 
   // Asks every storage node for the report's awaited_part_digest, if it has one.
   void handle_report(const std::string& run_id, const pb::RecordReport& report);
-  // The failure "input_lost", if all storage nodes have denied a part for kInputLossTimeout, and
+  // The failure "input_lost", if all storage nodes have denied a part for import_timeout, and
   // have just done so again.
   std::optional<pb::Failure> find_loss() const;
   // The stall cause of a run that awaits a part without a copy, or the empty string.
