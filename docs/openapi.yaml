@@ -1294,7 +1294,7 @@ components:
         awaits_cpu_class:
           const: true
           description: Present until the run gets its `cpu_class`, which changes `problem_sha256`.
-        keep_every_slices: { type: integer, description: Present if the job has that key. }
+        keep_every_slices: { type: integer, description: Present if the job's value is above 1. }
         thinned: { type: boolean, description: "With `keep_every_slices`: whether all slices are thinned." }
         thinned_slice_count: { type: integer, description: "With `keep_every_slices`: the first slices, whose omitted states are released." }
         awaits_model: { const: true, description: Present while it waits for `parareal model attach`. }

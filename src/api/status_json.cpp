@@ -140,7 +140,7 @@ json format_run(const pb::RunStatus& run) {
       !run.model_bundle().is_attached() && is_active(run)) {
     document["awaits_cpu_class"] = true;
   }
-  if (run.keep_every_slices() > 0)
+  if (run.keep_every_slices() > 1)
     document.update({{"keep_every_slices", run.keep_every_slices()},
                      {"thinned", run.thinned_slice_count() == run.slice_count()},
                      {"thinned_slice_count", run.thinned_slice_count()}});
