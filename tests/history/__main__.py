@@ -62,6 +62,13 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument(
         "--procedures", action="store_true", help="step clocks, drain, remove and recover instead"
     )
+    local.add_argument(
+        "--night",
+        action="store_true",
+        help="add compute nodes, a store and their faults; see the docs",
+    )
+    local.add_argument("--compute-nodes", type=int, default=6, help="of a night's fleet")
+    local.add_argument("--max-started-runs", type=int, help="the other runs are queued")
     local.add_argument("--survivors", type=int, help="nodes to recover from; by default half")
     check = commands.add_parser("check", parents=[checking], help="check a recorded history")
     check.add_argument(
@@ -87,6 +94,7 @@ def make_recorder_options(arguments: argparse.Namespace) -> RecorderOptions:
             tuple(arguments.largest_grid),
             arguments.retention,
             arguments.edited_model,
+            arguments.command == "local" and arguments.night,
         ),
         arguments.analysts,
         arguments.readers,
@@ -113,6 +121,8 @@ def run_local_load_phase(arguments: argparse.Namespace, operator: Operator) -> N
         operator.run_procedures(arguments.duration_s, survivor_count)
     elif arguments.corruptions:
         operator.create_fault_injector().inject_corruptions(arguments.corruptions)
+    elif arguments.night:
+        operator.inject_night_faults(arguments.duration_s)
     else:
         operator.create_fault_injector().inject_faults(arguments.duration_s)
 
@@ -142,7 +152,13 @@ def main() -> int:
         record_local_history(
             make_recorder_options(arguments),
             arguments.history,
-            ClusterOptions(arguments.nodes, arguments.solve_slots, arguments.heartbeat_interval_ms),
+            ClusterOptions(
+                arguments.nodes,
+                arguments.solve_slots,
+                arguments.heartbeat_interval_ms,
+                arguments.compute_nodes,
+                arguments.max_started_runs,
+            ),
             functools.partial(run_local_load_phase, arguments),
         )
     else:

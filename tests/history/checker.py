@@ -7,7 +7,17 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import cluster_checks, operator_checks, order_checks, result_checks
+from . import (
+    cluster_checks,
+    command_runs,
+    control_checks,
+    night_checks,
+    operator_checks,
+    order_checks,
+    result_checks,
+    thinning_checks,
+    tokens,
+)
 from .operations import JsonObject, Operation
 from .oracle import Reference, compute_reference
 from .timeline import ABSENT, OUTCOMES, RunTimeline, build_timelines
@@ -21,6 +31,7 @@ _ORDER_CHECKS = {
     order_checks.check_monotonic_reads: "monotonic reads",
     order_checks.check_queued_state: "monotonic reads",
     order_checks.check_permanent_deletion: "permanent deletion",
+    control_checks.check_control_changes: "run control",
 }
 _RESULT_CHECKS = {
     result_checks.check_error_bounds: "guarantee 1",
@@ -28,6 +39,9 @@ _RESULT_CHECKS = {
     result_checks.check_results_readable: "guarantee 2",
     result_checks.check_fault_free_bytes: "guarantee 4",
     result_checks.check_fetch_labels: "guarantee 5",
+    thinning_checks.check_released_states: "guarantee 2",
+    night_checks.check_delivered_content: "delivery",
+    night_checks.check_delivery_order: "delivery",
 }
 _CLUSTER_CHECKS = {
     cluster_checks.check_holders: "guarantee 2",
@@ -41,6 +55,15 @@ _CLUSTER_CHECKS = {
     operator_checks.check_minority_changes: "safe drains and removals",
     operator_checks.check_mode_order: "delayed requests",
     operator_checks.check_recoveries: "recovery",
+    thinning_checks.check_thinned_disks: "guarantee 2",
+    thinning_checks.check_continuations: "guarantee 2",
+    night_checks.check_compute_nodes: "compute nodes",
+    night_checks.check_data_sets: "data sets",
+    control_checks.check_retries: "run control",
+    control_checks.check_queue_order: "queue",
+    command_runs.check_command_runs: "command models",
+    command_runs.check_logs: "logs",
+    tokens.check_tokens: "tokens",
 }
 
 
@@ -123,6 +146,9 @@ def summarize_history(operations: list[Operation]) -> JsonObject:
         "results": collections.Counter(each.result for each in operations),
         "faults": collections.Counter(faults),
         "runs": collections.Counter(run_states),
+        "thinned_runs": sum(
+            any(each.fields.get("thinned") for each in run.observations) for run in runs
+        ),
         "schedules": collections.Counter(run.job["schedule"] for run in runs),
         "models": collections.Counter(run.job["model"]["name"] for run in runs),
         "methods": collections.Counter(map(_get_method, runs)),

@@ -10,14 +10,20 @@ from concurrent.futures import ThreadPoolExecutor
 from .command_client import CommandClient
 from .http_client import HttpClient
 from .operations import JsonObject, Operation, Result
-from .timeline import OUTCOMES
+from .store import StoreClient
+from .timeline import CONTROL_KINDS, OUTCOMES, is_successful
 from .workload import make_conflicting_job
 
 _RETRY_INTERVAL_S = 0.1
 _READ_INTERVAL_S = 0.05
 _COMMAND_PROBABILITY = 0.3
 _CONFLICT_PROBABILITY = 0.3
+_HOLD_PERIOD = 5
+_MAX_HOLD_DURATION_S = 2
 _RECENT_RUN_COUNT = 12
+_HTTP_KINDS = ("slices", "continue", "data_set", "delete_data_set")
+# Only the executable can submit a job with one of these keys.
+_CLIENT_KEYS = {"model_files", "forcing_seed"}
 # The action that races with each run's progress, in turn. Most runs must complete.
 _INTERRUPTIONS = (None, "cancel", None, None, "delete", None, "cancel_last_slice", None, None)
 
@@ -28,11 +34,30 @@ class Session:
 
     http: HttpClient
     command: CommandClient
+    store: StoreClient | None = None
+    controls_runs: bool = False  # Whether analysts also hold, update and retry runs.
     # Set when no further job may be submitted, and when all clients must return.
     load_ended: threading.Event = dataclasses.field(default_factory=threading.Event)
     clients_stopped: threading.Event = dataclasses.field(default_factory=threading.Event)
     run_ids: list[str] = dataclasses.field(default_factory=list)
     submissions: list[JsonObject] = dataclasses.field(default_factory=list)
+    # The requests that verify each acknowledged continuation.
+    continuations: list[JsonObject] = dataclasses.field(default_factory=list)
+
+    def read_store(self, run: JsonObject) -> None:
+        if self.store:
+            self.store.read_run(run)
+
+
+def send_until_answered(
+    session: Session, kind: str, request: JsonObject, client: CommandClient | None = None
+) -> Operation:
+    """Repeats the request, by default over HTTP, until it is answered or the clients stop."""
+    while True:
+        operation = (client or session.http).send_request(kind, request)
+        if operation.result != Result.INDETERMINATE or session.clients_stopped.is_set():
+            return operation
+        time.sleep(_RETRY_INTERVAL_S)
 
 
 class Analyst:
@@ -46,10 +71,57 @@ class Analyst:
 
     def run_jobs(self) -> None:
         for job_index, job in enumerate(self._jobs, self._index):
+            data_set = self._import_data_set(job) if "forcing_seed" in job else None
             if submission := self._submit_job(job):
-                self._follow_run(submission, _INTERRUPTIONS[job_index % len(_INTERRUPTIONS)])
+                if data_set:
+                    self._send_request("delete_data_set", data_set)
+                self._follow_run(submission, job_index)
+            if data_set:
+                self._send_until_answered("delete_data_set", data_set)
+                self._send_until_answered("data_set", data_set)
             if self._session.load_ended.is_set():
                 return
+
+    def _import_data_set(self, job: JsonObject) -> JsonObject | None:
+        """Races a deletion with the first submission, and imports again if the deletion wins."""
+        data_set = self._run_import(job)
+        if data_set is None:
+            return None
+        submission = {"request_id": job["name"], "job": dict(job), "races_deletion": True}
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(self._send_until_answered, "submit", submission)
+            time.sleep(self._generator.uniform(0, 0.3))
+            deletion = self._send_until_answered("delete_data_set", data_set)
+        future.result()
+        if deletion.result == Result.CONFLICT:
+            return data_set
+        # The refused submission may have left a cancelled run under its request ID.
+        job["name"] += "-again"
+        return self._run_import(job)
+
+    def _run_import(self, job: JsonObject) -> JsonObject | None:
+        name = {"name": job["model"]["inputs"]["data_set"]}
+        response = self._send_until_answered("import", name | {"job": job}).response
+        if "data_set_id" not in response:
+            return None
+        data_set = name | {"data_set_id": response["data_set_id"]}
+        self._send_until_answered("data_set", data_set)
+        return data_set
+
+    def _continue_run(self, run: JsonObject, job: JsonObject) -> None:
+        """Continues a random slice just as the run completes and is thinned."""
+        self._poll_slices(run, job["slices"] - self._generator.randrange(2))
+        name = job["name"] + "-continuation"
+        continuation = {"name": name, "steps": 14, "slices": 2, "model": job["model"]}
+        continuation["predecessor_run_id"] = run["run_id"]
+        continuation["predecessor_slice"] = self._generator.randrange(job["slices"] - 1)
+        submission = self._send_until_answered(
+            "continue", {"request_id": name, "job": continuation}
+        )
+        if submission.is_ok:
+            later_run = {"run_id": submission.response["run_id"]}
+            self._poll_slices(later_run, continuation["slices"] + 1)
+            self._session.continuations.append(later_run | {"recompute": True})
 
     def _submit_job(self, job: JsonObject) -> Operation | None:
         """Races a submission with a duplicate or a conflicting one, and returns the winner."""
@@ -57,7 +129,7 @@ class Analyst:
         jobs = [job, make_conflicting_job(job) if is_conflicting else job]
         requests = [{"request_id": job["name"], "job": candidate} for candidate in jobs]
         # This attempt is abandoned while the node is likely to be processing it.
-        if "model_files" not in job:
+        if not _CLIENT_KEYS & job.keys():
             self._session.http.send_request(
                 "submit", requests[-1], timeout_s=self._generator.uniform(0.002, 0.1)
             )
@@ -68,7 +140,8 @@ class Analyst:
             self._session.submissions.append(winner.request)
         return winner
 
-    def _follow_run(self, submission: Operation, interruption: str | None) -> None:
+    def _follow_run(self, submission: Operation, job_index: int) -> None:
+        interruption = _INTERRUPTIONS[job_index % len(_INTERRUPTIONS)]
         run, job = {"run_id": submission.response["run_id"]}, submission.request["job"]
         self._send_request("list", {})
         if interruption:
@@ -77,15 +150,46 @@ class Analyst:
             self._poll_slices(run, slice_count)
             kind = "delete" if interruption == "delete" else "cancel"
             self._send_concurrently([("cancel", run), (kind, run)])
+            if kind == "cancel" and self._session.controls_runs:
+                self._retry_run(run, job)
+        elif self._session.controls_runs and job_index % _HOLD_PERIOD == 2:
+            self._hold_run(run, job)
+        elif "keep_every_slices" in job and "peak_current_m_s" in job["model"]:
+            self._continue_run(run, job)
         if interruption != "delete":
             self._watch_run(run)
             self._read_results(run, job)
-        if interruption == "delete" or self._generator.random() < 0.15:
+        # The first run stays, so that every history has a complete one.
+        if interruption == "delete" or (self._generator.random() < 0.15 and job_index > 0):
             self._send_until_answered("delete", run)
         self._send_until_answered("submit", submission.request)
         self._send_request(
             "submit", submission.request | {"job": job | {"steps": 2 * job["steps"]}}
         )
+
+    def _hold_run(self, run: JsonObject, job: JsonObject) -> None:
+        self._poll_slices(run, self._generator.randrange(job["slices"]))
+        self._send_until_answered("hold", run)
+        priority = self._generator.choice(("low", "normal", "urgent"))
+        self._send_until_answered("update", run | {"priority": priority})
+        self._send_request("status", run)
+        time.sleep(self._generator.uniform(0, _MAX_HOLD_DURATION_S))
+        self._send_until_answered("release", run)
+
+    def _retry_run(self, run: JsonObject, job: JsonObject) -> None:
+        """Races two retries of a cancelled run, and then sometimes its deletion with the retry."""
+        status = self._send_until_answered("status", run)
+        if status.response.get("state") != "cancelled" or "retention_days" in job:
+            return
+        retries = self._send_concurrently([("retry", {"source_id": run["run_id"]})] * 2)
+        if not is_successful(retries[0]):
+            return
+        retry = {"run_id": retries[0].response["run_id"]}
+        self._session.run_ids.append(retry["run_id"])
+        if self._generator.random() < 0.5:
+            self._send_until_answered("delete", run)
+        self._watch_run(retry)
+        self._read_results(retry, job)
 
     def _poll_slices(self, run: JsonObject, slice_count: int) -> None:
         """Returns once `slice_count` slices are saved, or the run cannot get that far."""
@@ -117,7 +221,7 @@ class Analyst:
         command = self._session.command
         command.send_request("fetch", run)
         command.send_request("fetch", run | {"step": self._generator.randrange(1, job["steps"])})
-        command.send_request("verify", run)
+        command.send_request("verify", run | {"recompute": "keep_every_slices" in job})
 
     def _send_concurrently(self, requests: list[tuple[str, JsonObject]]) -> list[Operation]:
         with ThreadPoolExecutor(len(requests)) as executor:
@@ -131,8 +235,9 @@ class Analyst:
             time.sleep(_RETRY_INTERVAL_S)
 
     def _send_request(self, kind: str, request: JsonObject) -> Operation:
-        is_command = kind != "slices" and self._generator.random() < _COMMAND_PROBABILITY
-        if is_command or "model_files" in request.get("job", {}):
+        is_command = kind not in _HTTP_KINDS and self._generator.random() < _COMMAND_PROBABILITY
+        is_command |= kind in (*CONTROL_KINDS, "retry")
+        if is_command or _CLIENT_KEYS & request.get("job", {}).keys():
             return self._session.command.send_request(kind, request)
         return self._session.http.send_request(kind, request)
 
@@ -150,6 +255,8 @@ def read_random_runs(session: Session, seed: int) -> None:
         run_ids = session.run_ids[-_RECENT_RUN_COUNT:] if is_recent else session.run_ids
         run = {"run_id": generator.choice(run_ids)}
         status = session.http.send_request("status", run)
+        if "delivery" in status.response:
+            session.read_store(run)
         draw = generator.random()
         if draw < 0.02:
             session.http.send_request("list", {})

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 from .operations import JsonObject, Operation, Result
-from .timeline import ABSENT, OUTCOMES, RunTimeline, is_successful
+from .timeline import ABSENT, OUTCOMES, RunTimeline, is_settled, is_successful
 
 Timelines = dict[str, RunTimeline]
 
@@ -30,6 +30,8 @@ def check_request_ids(operations: list[Operation], runs: Timelines) -> Iterator[
             for attempt in attempts
             if attempt.is_ok
         }
+        if not winners and all("races_deletion" in attempt.request for attempt in attempts):
+            continue
         if len(winners) != 1:
             yield f"request_id={request_id} has {len(winners)} pairs of run and job; expected 1"
             continue
@@ -39,6 +41,7 @@ def check_request_ids(operations: list[Operation], runs: Timelines) -> Iterator[
         deletion_s = run.get_earliest_deletion_time()
         for attempt in attempts:
             is_refused = attempt.result not in (Result.OK, Result.INDETERMINATE)
+            is_refused &= "races_deletion" not in attempt.request
             if is_refused and attempt.request["job"] == run.job and attempt.end_s < deletion_s:
                 yield f"request_id={request_id}: {attempt.describe()} refused the run's own job"
 
@@ -61,6 +64,7 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
         for operation in operations
         if operation.kind == "cluster" and operation.is_ok
         for node in operation.response["nodes"]
+        if node["role"] == "storage"
     }
     audit_start_s = _get_audit_start_time(operations)
     # Corruption retires a disk if it destroys the disk's ID.
@@ -68,6 +72,8 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
     wipes = [each for each in operations if each.request.get("action") in wiping_actions]
     for run in runs.values():
         for operation, certificate in run.iterate_certificates():
+            if certificate.get("released"):
+                continue
             holders = set(certificate["holders"])
             if operation.start_s < audit_start_s:
                 holders |= {
@@ -91,11 +97,23 @@ def check_disk_copies(operations: list[Operation], runs: Timelines) -> Iterator[
                 continue
             for index, certificate in run.get_reported_slices(inventory.start_s).items():
                 digest = certificate["sha256"]
-                if copy_counts[digest] < REQUIRED_COPY_COUNT:
+                if copy_counts[digest] < REQUIRED_COPY_COUNT and not _is_released(
+                    run, index, inventory
+                ):
                     yield (
                         f"run_id={run.run_id}: slice_index={index} has"
                         f" copy_count={copy_counts[digest]} at {inventory.start_s:.3f}"
                     )
+
+
+def _is_released(run: RunTimeline, slice_index: int, inventory: Operation) -> bool:
+    """Once a run is settled, only a state that a status shows as thinned is exempt."""
+    statuses = [each for each in run.observations if "thinned_slice_count" in each.fields]
+    if any(each.state in OUTCOMES and is_settled(each.fields) for each in statuses) and all(
+        each.fields["thinned_slice_count"] <= slice_index for each in statuses
+    ):
+        return False
+    return run.may_have_released(slice_index, inventory.end_s)
 
 
 def check_deleted_blobs(operations: list[Operation], runs: Timelines) -> Iterator[str]:
@@ -139,7 +157,7 @@ def check_runs_end(operations: list[Operation], runs: Timelines) -> Iterator[str
         may_have_expired = (
             "retention_days" in run.job and run.get_earliest_deletion_time() < last_request_s
         )
-        if status.state not in OUTCOMES or status.fields["degraded_slice_count"] > 0:
+        if status.state not in OUTCOMES or not is_settled(status.fields):
             yield f"run_id={run.run_id} has the final status {status.fields}"
         elif status.min_saved_count > 0 and not is_fetched and not may_have_expired:
             yield f"run_id={run.run_id} was not fetched in the final audit"
@@ -154,9 +172,17 @@ def check_every_node_serves(operations: list[Operation], _runs: Timelines) -> It
         if operation.start_s >= audit_start_s and operation.result in (Result.OK, Result.NOT_FOUND)
     ]
     serving_urls = {operation.endpoint for operation in answered if operation.kind == "status"}
+    # The roster shows these as alive for a few more heartbeat intervals.
+    killed_names = {
+        name
+        for operation in operations
+        if operation.kind == "fault" and operation.request["action"] != "pause_compute_node"
+        for name in operation.request.get("nodes", ())
+    }
     for operation in answered:
         for node in operation.response.get("nodes", ()):
-            if node["alive"] and node["api_url"] not in serving_urls:
+            is_alive = node["alive"] and node["name"] not in killed_names
+            if is_alive and node["api_url"] not in serving_urls:
                 yield f"node {node['name']} is alive and answered no status in the final audit"
 
 

@@ -12,7 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig
+from .forcing import use_forcing_file
 from .operations import MODES_BY_KIND, HistoryWriter, JsonObject, Operation, Result, read_clock
+from .store import hash_command_files
 from .workload import write_job_file
 
 _FAILOVER_NODE_COUNT = 3
@@ -64,6 +66,8 @@ class CommandClient:
             end_s = read_clock()
             if kind == "fetch":
                 response["files"] = _describe_raw_directory(directory / "raw")
+            elif kind == "command_fetch":
+                response["file_digests"] = hash_command_files(directory / "raw")
         return self._history.append(
             Operation(kind, "cli", request, start_s, end_s, result, response)
         )
@@ -121,14 +125,23 @@ def _make_arguments(kind: str, request: JsonObject, directory: Path) -> list[obj
     if kind in MODES_BY_KIND:
         options = ["--no-wait"] if kind == "drain" and "no_wait" in request else []
         return ["cluster", kind, request["node"], *options]
-    if kind == "submit":
+    if kind == "import":
+        job_path = write_job_file(use_forcing_file(request["job"], directory), directory)
+        return ["input", "import", job_path, "--name", request["name"]]
+    if kind == "command_fetch":
+        return ["fetch", request["run_id"], "--raw", directory / "raw"]
+    if kind in ("submit", "command_submit"):
         return [
-            kind,
+            "submit",
             write_job_file(request["job"], directory),
             "--request-id",
             request["request_id"],
         ]
-    arguments = [kind, request["run_id"]]
+    arguments = [kind, request["source_id" if kind == "retry" else "run_id"]]
+    if kind == "update":
+        arguments += ["--priority", request["priority"]]
+    if request.get("recompute"):
+        arguments.append("--recompute")
     if kind == "watch":
         arguments += ["--from-slice", request["from_slice"]]
     if kind == "fetch":
@@ -146,7 +159,9 @@ def _parse_exit(exit_code: int, standard_error: str) -> tuple[Result, JsonObject
 
 
 def _describe_raw_directory(directory: Path) -> JsonObject:
+    indexes = {int(path.stem.removeprefix("slice_")) for path in directory.glob("slice_*.f64")}
     return {
+        "omitted_indexes": sorted(set(range(max(indexes, default=0))) - indexes),
         "file_count": len(list(directory.glob("*"))),
         "has_partial_label": (directory / "PARTIAL").exists(),
         "slice_digests": hash_slice_files(directory),

@@ -19,12 +19,21 @@ _RESULTS_BY_STATUS = {
 }
 _ROUTES = {
     "submit": ("POST", "/v1/runs"),
+    "continue": ("POST", "/v1/runs"),
+    "data_set": ("GET", "/v1/data-sets/{name}?blobs=1"),
+    "delete_data_set": ("DELETE", "/v1/data-sets/{data_set_id}"),
     "list": ("GET", "/v1/runs"),
     "status": ("GET", "/v1/runs/{run_id}"),
     "slices": ("GET", "/v1/runs/{run_id}/slices?from={from_slice}&wait_s={wait_s}"),
     "blob": ("GET", "/v1/runs/{run_id}/blobs/{sha256}"),
     "cancel": ("POST", "/v1/runs/{run_id}/cancel"),
     "delete": ("DELETE", "/v1/runs/{run_id}"),
+    "command_status": ("GET", "/v1/runs/{run_id}"),
+    "logs": ("GET", "/v1/runs/{run_id}/logs"),
+    "issue_token": ("POST", "/v1/tokens"),
+    "revoke_token": ("DELETE", "/v1/tokens/{token_id}"),
+    "identity": ("GET", "/v1/identity"),
+    "foreign_cancel": ("POST", "/v1/runs/{target_id}/cancel"),
     "cluster": ("GET", "/v1/cluster"),
 } | dict.fromkeys(MODES_BY_KIND, ("PUT", "/v1/nodes/{node}/mode"))
 # Longer than most injected pauses, so that the history includes the responses of resumed nodes.
@@ -36,7 +45,7 @@ class HttpClient:
         self._api_urls = config.api_urls
         self._history = history
         self._generator = random.Random(seed)
-        self._headers = {"Authorization": f"Bearer {config.token_file.read_text().strip()}"}
+        self._token = config.token_file.read_text().strip()
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls_context.check_hostname = False
         if config.certificate_file:
@@ -74,7 +83,8 @@ class HttpClient:
         )
         try:
             body = _make_body(kind, request)
-            connection.request(method, path_template.format_map(request), body, self._headers)
+            headers = {"Authorization": f"Bearer {request.get('bearer', self._token)}"}
+            connection.request(method, path_template.format_map(request), body, headers)
             response = connection.getresponse()
             return response.status, response.read()
         finally:
@@ -85,11 +95,13 @@ def _make_body(kind: str, request: JsonObject) -> str | None:
     if kind in MODES_BY_KIND:
         fields = {key: value for key, value in request.items() if key != "node"}
         return json.dumps(fields | {"mode": MODES_BY_KIND[kind]})
-    return json.dumps(request) if kind == "submit" else None
+    return json.dumps(request) if kind in ("submit", "continue", "issue_token") else None
 
 
 def _parse_response(kind: str, status: int, body: bytes) -> tuple[Result, JsonObject]:
     result = _RESULTS_BY_STATUS.get(status, Result.UNDOCUMENTED)
+    if status in (401, 403) and kind in ("identity", "foreign_cancel"):
+        result = Result.REFUSED
     if kind == "blob" and result == Result.OK:
         return result, {"sha256": hashlib.sha256(body).hexdigest()}
     try:

@@ -5,13 +5,16 @@ import dataclasses
 import json
 import shutil
 import signal
+import struct
 import subprocess
 import time
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig, read_client_config
 from .operations import JsonObject
+from .store import create_store
 from .wall_clock import WallClock, build_clock_library
 
 _JOIN_TIMEOUT_S = 120
@@ -22,6 +25,8 @@ class ClusterOptions:
     node_count: int
     solve_slot_count: int
     heartbeat_interval_ms: int
+    compute_node_count: int = 0
+    max_started_run_count: int | None = None
 
 
 class LocalNode:
@@ -76,6 +81,19 @@ class LocalNode:
         finally:
             self.process.send_signal(signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def cut_network(self) -> Iterator[None]:
+        self._write_cut_port(int(self.api_url.rsplit(":", 1)[1]))
+        try:
+            yield
+        finally:
+            self._write_cut_port(0)
+
+    def _write_cut_port(self, port: int) -> None:
+        with self.data_directory.with_name("clock_offset").open("r+b") as mapped_file:
+            mapped_file.seek(struct.calcsize("q"))
+            mapped_file.write(struct.pack("q", port))
+
 
 @dataclasses.dataclass
 class LocalCluster:
@@ -84,6 +102,12 @@ class LocalCluster:
     heartbeat_interval_s: float
     nodes: list[LocalNode] = dataclasses.field(default_factory=list)
     discarded_names: list[str] = dataclasses.field(default_factory=list)
+
+    def list_host_options(self) -> list[str]:
+        """Returns what `cluster up` has chosen for this host, as options of `parareald --join`."""
+        keys = tomllib.loads(self.nodes[0].data_directory.with_name("node.toml").read_text())
+        names = keys.keys() & {"isolation", "bundle_cache_directory"}
+        return [f"--{name.replace('_', '-')}={keys[name]}" for name in names]
 
     def discard_node(self, node: LocalNode) -> None:
         """Ends the node's process if it still runs, erases its disk, and tells the clients."""
@@ -119,8 +143,13 @@ def open_local_cluster(
     config = read_client_config(Path(output["client_config"]))
     clock_library = build_clock_library(directory)
     cluster = LocalCluster(directory, config, options.heartbeat_interval_ms / 1000)
+    store_table = create_store(directory)
     with contextlib.closing(cluster):
         for fields in output["nodes"]:
+            with Path(fields["data_directory"]).with_name("node.toml").open("a") as config_file:
+                if options.max_started_run_count:
+                    config_file.write(f"max_started_runs = {options.max_started_run_count}\n")
+                config_file.write(store_table)
             cluster.nodes.append(
                 LocalNode(executable.with_name("parareald"), fields, clock_library)
             )

@@ -30,7 +30,7 @@ class FaultInjector:
         self._history = history
         self._heartbeat_interval_s = heartbeat_interval_s
 
-    def inject_faults(self, duration_s: float) -> None:
+    def inject_faults(self, duration_s: float, cuts_networks: bool = False) -> None:
         """Returns with all nodes running. Halfway through, it kills all of them at once."""
         disk_faults = [
             self._corrupt_disk,
@@ -40,11 +40,10 @@ class FaultInjector:
             self._corrupt_disk,
             self._wipe_disk,
         ]
+        outages = [self._kill_node, self._pause_node] + [self._cut_network] * cuts_networks
         sequences = [
             self._draw_faults(disk_faults, self._nodes[:_DISK_FAULT_NODE_COUNT]),
-            self._draw_faults(
-                [self._kill_node, self._pause_node], self._nodes[_DISK_FAULT_NODE_COUNT:]
-            ),
+            self._draw_faults(outages, self._nodes[_DISK_FAULT_NODE_COUNT:]),
         ]
         self._run_sequences(sequences, duration_s / 2)
         self._history.append_note("fault", action="kill_cluster")
@@ -98,6 +97,11 @@ class FaultInjector:
     def _pause_node(node: LocalNode, outage_s: float) -> None:
         with node.pause_process():
             time.sleep(outage_s)
+
+    @staticmethod
+    def _cut_network(node: LocalNode, outage_s: float) -> None:
+        with node.cut_network():
+            time.sleep(2 * outage_s)
 
     @staticmethod
     def _wipe_disk(node: LocalNode, outage_s: float) -> None:

@@ -9,16 +9,19 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .clients import Session
+from .compute_fleet import ComputeFleet
 from .corruption import corrupt_blobs
 from .inventory import scan_disk
 from .local_cluster import LocalCluster, LocalNode
 from .local_faults import FaultInjector
 from .operations import HistoryWriter, JsonObject, Operation, Result, read_clock
 from .recorder import RecorderOptions, retry_until
+from .store import unlink_store
 from .timeline import is_successful
 from .workload import SECONDS_PER_DAY
 
 _DELAYED_REQUEST_TIMEOUT_S = 120
+_MAX_STORE_PHASE_S = 10
 _QUEUEING_DURATION_S = 0.2
 _CLOCK_STEP_S = 30 * SECONDS_PER_DAY
 _CLOCK_STEP_INTERVAL_S = 1.0
@@ -33,7 +36,9 @@ class Operator:
         session: Session,
         history: HistoryWriter,
         options: RecorderOptions,
+        fleet: ComputeFleet,
     ) -> None:
+        self._fleet = fleet
         self._cluster = cluster
         self._session = session
         self._history = history
@@ -50,6 +55,25 @@ class Operator:
             self._options.seed,
             self._cluster.heartbeat_interval_s,
         )
+
+    def inject_night_faults(self, duration_s: float) -> None:
+        """Storage nodes, compute nodes and the store fail concurrently."""
+        with ThreadPoolExecutor(2) as executor:
+            futures = [
+                executor.submit(self._fleet.inject_faults, duration_s),
+                executor.submit(self._inject_store_outages, read_clock() + duration_s),
+            ]
+            self.create_fault_injector().inject_faults(duration_s, cuts_networks=True)
+        for future in futures:
+            future.result()
+
+    def _inject_store_outages(self, deadline_s: float) -> None:
+        while (remaining_s := deadline_s - read_clock()) > 0:
+            self._history.append_note("fault", action="store_outage")
+            with unlink_store(self._cluster.directory):
+                time.sleep(min(remaining_s, self._generator.uniform(1, _MAX_STORE_PHASE_S)))
+            remaining_s = max(0, deadline_s - read_clock())
+            time.sleep(min(remaining_s, self._generator.uniform(1, _MAX_STORE_PHASE_S)))
 
     def run_procedures(self, duration_s: float, survivor_count: int) -> None:
         """Repeats the reversible procedures for duration_s, removes a node, and recovers."""

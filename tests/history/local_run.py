@@ -6,11 +6,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .cluster_checks import check_deleted_blobs, check_disk_copies
+from .compute_fleet import ComputeFleet
 from .inventory import merge_disk_scans, scan_disk
 from .local_cluster import ClusterOptions, LocalNode, open_local_cluster
 from .local_operator import Operator
 from .operations import HistoryWriter, Operation, read_clock, read_history
 from .recorder import RecorderOptions, record_history
+from .store import StoreClient
+from .thinning_checks import check_thinned_disks
 from .timeline import build_timelines
 
 _INVENTORY_INTERVAL_S = 0.5
@@ -28,12 +31,23 @@ def record_local_history(
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
         open_local_cluster(options.executable, directory, cluster_options) as cluster,
+        contextlib.closing(
+            ComputeFleet(
+                cluster,
+                str(options.executable.with_name("parareald")),
+                history,
+                cluster_options.compute_node_count,
+                options.seed,
+            )
+        ) as fleet,
     ):
         record_history(
             cluster.config,
             options,
             history,
-            lambda session: run_load_phase(Operator(cluster, session, history, options)),
+            lambda session: run_load_phase(Operator(cluster, session, history, options, fleet)),
+            StoreClient(directory, history),
+            fleet.kill_all_nodes,
         )
         history.append(_wait_for_disks(history_path, cluster.nodes, options.recovery_timeout_s))
 
@@ -47,6 +61,7 @@ def _wait_for_disks(history_path: Path, nodes: list[LocalNode], timeout_s: float
         inventory = merge_disk_scans([scan_disk(node.data_directory) for node in nodes])
         violations = [
             *check_disk_copies([inventory], runs),
+            *check_thinned_disks([*operations, inventory], runs),
             *check_deleted_blobs([*operations, inventory], runs),
         ]
         if not violations or read_clock() > deadline_s:

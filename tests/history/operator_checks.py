@@ -22,6 +22,7 @@ def check_departures(operations: list[Operation], runs: Timelines) -> Iterator[s
             for index, certificate in run.get_reported_slices(own_scan["time_s"]).items():
                 digest = certificate["sha256"]
                 was_held = name in certificate["holders"] and digest in own_scan["digests"]
+                was_held &= not run.may_have_released(index, departure.end_s)
                 if was_held and copy_counts[digest] < REQUIRED_COPY_COUNT:
                     yield (
                         f"run_id={run.run_id}: slice_index={index} has copy_count="

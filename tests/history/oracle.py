@@ -10,7 +10,9 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from .command_client import hash_slice_files
+from .forcing import use_forcing_file
 from .operations import JsonObject
+from .store import read_zarr_series
 from .workload import write_job_file
 
 
@@ -23,6 +25,7 @@ class Reference:
     serial_digests: list[str]
     true_errors: list[float]
     serial_states_by_step: dict[int, bytes]
+    serial_series: JsonObject  # Of a job with deliver_to; see read_zarr_series.
 
 
 def compute_distance(left_state: bytes, right_state: bytes) -> float:
@@ -37,7 +40,7 @@ def compute_distance(left_state: bytes, right_state: bytes) -> float:
 def compute_reference(executable: Path, job: JsonObject, steps: Iterable[int]) -> Reference:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        job_path = write_job_file(job, directory)
+        job_path = write_job_file(use_forcing_file(job, directory), directory)
 
         def run_command(*arguments: object) -> JsonObject:
             command = [str(part) for part in (executable, *arguments, job_path, "--json")]
@@ -54,7 +57,10 @@ def compute_reference(executable: Path, job: JsonObject, steps: Iterable[int]) -
             run_command("serial", "--step", step, "--raw", directory / str(step))
             [path] = (directory / str(step)).glob("step_*.f64")
             serial_states_by_step[step] = path.read_bytes()
+        if "deliver_to" in job:
+            run_command("serial", "--output", directory / "serial.zarr")
         return Reference(
+            serial_series=read_zarr_series(directory, "serial"),
             certificates=run["slices"],
             digests=hash_slice_files(run_directory),
             serial_digests=hash_slice_files(serial_directory),

@@ -13,6 +13,7 @@ from .timeline import (
     Observation,
     RunTimeline,
     get_certificates,
+    is_successful,
 )
 
 
@@ -72,7 +73,7 @@ def _select_more_advanced(left: Observation, right: Observation) -> Observation:
 
 
 def check_queued_state(run: RunTimeline) -> Iterator[str]:
-    """A run is not queued once a client has seen it running or has seen a saved slice."""
+    """Unless held, a run is not queued once a client has seen it running, or a saved slice."""
     # A slice list reports both active states as running.
     started_s = min(
         (
@@ -83,9 +84,13 @@ def check_queued_state(run: RunTimeline) -> Iterator[str]:
         ),
         default=math.inf,
     )
+    held_s = run.get_first_request_time("hold")
+    releases = filter(is_successful, run.select_operations("release"))
+    released_s = min((each.end_s for each in releases), default=math.inf)
     for observation in run.observations:
         has_started = observation.min_saved_count > 0 or observation.start_s > started_s
-        if observation.state == "queued" and has_started:
+        may_be_held = held_s < observation.end_s and observation.start_s < released_s
+        if observation.state == "queued" and has_started and not may_be_held:
             yield f"{observation.operation.describe()} is queued, but started by {started_s:.3f}"
 
 

@@ -12,8 +12,12 @@ from pathlib import Path
 from .client_config import ClientConfig
 from .clients import Analyst, Session, read_random_runs
 from .command_client import CommandClient
+from .command_runs import run_command_jobs
 from .http_client import HttpClient
 from .operations import HistoryWriter, Operation, Result, read_clock
+from .store import StoreClient
+from .timeline import is_settled
+from .tokens import use_tokens
 from .workload import Workload
 
 _AUDIT_THREAD_COUNT = 8
@@ -36,14 +40,19 @@ def record_history(
     options: RecorderOptions,
     history: HistoryWriter,
     run_load_phase: Callable[[Session], object],
+    store: StoreClient | None = None,
+    shrink_cluster: Callable[[], None] = lambda: None,
 ) -> None:
     """Submits jobs until `run_load_phase` returns. All faults must have ended by then."""
     with tempfile.TemporaryDirectory() as model_directory:
         session = Session(
             HttpClient(config, history, options.seed),
             CommandClient(options.executable, config, history, options.seed, Path(model_directory)),
+            store,
+            controls_runs=options.workload.has_night_keys,
         )
         _run_clients(session, options, history, run_load_phase)
+        shrink_cluster()
         history.append_note("audit_start")
         _audit_cluster(session, read_clock() + options.recovery_timeout_s)
 
@@ -55,10 +64,14 @@ def _run_clients(
     run_load_phase: Callable[[Session], object],
 ) -> None:
     session.http.send_request("cluster", {})
-    with ThreadPoolExecutor(options.analyst_count + options.reader_count) as executor:
+    clients = (run_command_jobs, use_tokens) if options.workload.has_night_keys else ()
+    with ThreadPoolExecutor(
+        options.analyst_count + options.reader_count + len(clients)
+    ) as executor:
         analysts = [
             executor.submit(analyst.run_jobs) for analyst in _create_analysts(session, options)
         ]
+        analysts += [executor.submit(client, session, options.seed) for client in clients]
         readers = [
             executor.submit(read_random_runs, session, options.seed * 1000 + index)
             for index in range(options.reader_count)
@@ -88,7 +101,14 @@ def _create_analysts(session: Session, options: RecorderOptions) -> list[Analyst
 
 def _audit_cluster(session: Session, deadline_s: float) -> None:
     """Reads every run completely, and a run through every live node."""
-    cluster = retry_until(deadline_s, functools.partial(session.http.send_request, "cluster", {}))
+    cluster = retry_until(
+        deadline_s,
+        functools.partial(session.http.send_request, "cluster", {}),
+        lambda operation: all(
+            node["role"] == "storage" or not node["alive"] or not session.store
+            for node in operation.response["nodes"]
+        ),
+    )
     api_urls = [node["api_url"] for node in cluster.response.get("nodes", ()) if node["alive"]]
     if not api_urls or not session.run_ids:
         return
@@ -106,6 +126,8 @@ def _audit_cluster(session: Session, deadline_s: float) -> None:
     for future in futures:
         future.result()
     retry_until(deadline_s, functools.partial(session.http.send_request, "list", {}, api_urls[0]))
+    for request in session.continuations:
+        retry_until(deadline_s, functools.partial(session.command.send_request, "verify", request))
 
 
 def _audit_run(session: Session, run_id: str, api_url: str, deadline_s: float) -> None:
@@ -113,8 +135,9 @@ def _audit_run(session: Session, run_id: str, api_url: str, deadline_s: float) -
     status = retry_until(
         deadline_s,
         functools.partial(session.http.send_request, "status", run, api_url),
-        lambda operation: not operation.response.get("degraded_slice_count"),
+        lambda operation: is_settled(operation.response),
     )
+    session.read_store(run)
     if not status.is_ok:
         return
     all_slices = run | {"from_slice": 0, "wait_s": 0}

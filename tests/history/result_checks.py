@@ -67,7 +67,11 @@ def check_fault_free_bytes(run: RunTimeline, reference: Reference) -> Iterator[s
                 )
     for operation in run.select_operations("fetch"):
         digests = operation.response["files"]["slice_digests"]
-        if digests != reference.digests[: len(digests)]:
+        omitted_indexes = operation.response["files"]["omitted_indexes"]
+        kept_digests = [
+            each for index, each in enumerate(reference.digests) if index not in omitted_indexes
+        ]
+        if digests != kept_digests[: len(digests)]:
             yield f"the files of {operation.describe()} differ from the fault-free result"
     for operation in run.select_operations("blob"):
         if operation.is_ok and operation.response["sha256"] != operation.request["sha256"]:
@@ -96,5 +100,7 @@ def check_results_readable(run: RunTimeline, _reference: Reference) -> Iterator[
     for operation in run.select_operations("blob", "fetch", "verify"):
         is_saved = operation.kind == "blob" or operation.start_s > completion_s
         has_failed = operation.result != Result.INDETERMINATE and not is_successful(operation)
+        # check_released_states judges a conflict.
+        has_failed &= operation.result != Result.CONFLICT
         if is_saved and has_failed and operation.end_s < deletion_s:
             yield f"{operation.describe()} failed: {operation.response}"

@@ -4,27 +4,39 @@ import copy
 import dataclasses
 import os
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 from .local_cluster import ClusterOptions
+from .local_operator import Operator
 from .local_run import record_local_history
-from .operations import Result, read_history
+from .operations import JsonObject, Operation, Result, read_history
 from .recorder import RecorderOptions
 from .timeline import build_timelines, get_run_id, is_successful
+from .workload import Workload
 
 DEFAULT_BUILD_DIRECTORY = Path(__file__).parents[2] / "build"
 BUILD_DIRECTORY = Path(os.environ.get("PARAREAL_BUILD_DIRECTORY", DEFAULT_BUILD_DIRECTORY))
 EXECUTABLE = BUILD_DIRECTORY.resolve() / "bin" / "parareal"
+DEFAULT_CLUSTER_OPTIONS = ClusterOptions(
+    node_count=7, solve_slot_count=2, heartbeat_interval_ms=200
+)
 
 
-def record_test_history(directory, workload, analyst_count, run_load_phase):
+def record_test_history(
+    directory: Path,
+    workload: Workload,
+    analyst_count: int,
+    run_load_phase: Callable[[Operator], object],
+    cluster_options: ClusterOptions = DEFAULT_CLUSTER_OPTIONS,
+) -> list[Operation]:
     path = directory / "history.jsonl"
     record_local_history(
         RecorderOptions(
             EXECUTABLE, workload, analyst_count, reader_count=3, seed=1, recovery_timeout_s=180
         ),
         path,
-        ClusterOptions(node_count=7, solve_slot_count=2, heartbeat_interval_ms=200),
+        cluster_options,
         run_load_phase,
     )
     for data_directory in directory.glob("cluster/*/data"):
@@ -63,6 +75,14 @@ class Falsifier:
         operation.response |= response_fields
         self.operations.append(operation)
         return operation
+
+    def append_operation(
+        self, kind: str, request: JsonObject, result: Result = Result.OK, /, **response: object
+    ) -> None:
+        self._time_s += 2
+        self.operations.append(
+            Operation(kind, "cli", request, self._time_s, self._time_s + 1, result, response)
+        )
 
     def repeat_slices(self):
         return self.repeat_last("slices").response["slices"]

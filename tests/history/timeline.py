@@ -12,6 +12,8 @@ OUTCOMES = frozenset({"complete", "failed", "cancelled"})
 # Pseudo-states: the API denied that the run exists, or a list did not contain it.
 ABSENT = "absent"
 UNLISTED = "unlisted"
+CONTROL_KINDS = ("hold", "release", "update")
+_STATUS_KINDS = ("submit", "status", "slices", "cancel", "retry", *CONTROL_KINDS)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,6 +66,37 @@ class RunTimeline:
             if certificate.get("received_s", operation.end_s) < time_s
         }
 
+    def may_release(self, slice_index: int) -> bool:
+        """Returns whether the job's keep_every_slices omits the slice's end state."""
+        end_index = slice_index + 1
+        return bool(
+            end_index % self.job.get("keep_every_slices", 1) and end_index < self.job["slices"]
+        )
+
+    def is_sequential(self) -> bool:
+        methods = (each.fields.get("scheme", {}).get("method") for each in self.observations)
+        return "sequential" in methods
+
+    def get_reused_count(self) -> int:
+        """Returns how many slices a retry takes over, together with their thinning."""
+        counts = (each.fields.get("reused_slice_count", 0) for each in self.observations)
+        return int(max(counts, default=0))
+
+    def may_have_released(self, slice_index: int, time_s: float) -> bool:
+        """Returns whether the job omits the end state, and no later response forbids its release.
+
+        That needs a complete run, or a sequential one with two later slices.
+        """
+        if not self.may_release(slice_index):
+            return False
+        min_count = slice_index + 3 if self.is_sequential() else math.inf
+        return self.get_reused_count() >= min_count or not any(
+            each.start_s > time_s
+            and each.state in (*ACTIVE_STATES, "failed", "cancelled")
+            and (each.max_saved_count < min_count or min_count == math.inf)
+            for each in self.observations
+        )
+
     def is_deleted(self) -> bool:
         return any(observation.state == ABSENT for observation in self.observations)
 
@@ -89,6 +122,15 @@ def is_successful(operation: Operation) -> bool:
     return operation.is_ok and operation.response.get("exit_code", 0) == 0
 
 
+def is_settled(status: JsonObject) -> bool:
+    """Returns whether the cluster has no copy, delivery or thinning left to do for the run."""
+    return (
+        not status.get("degraded_slice_count")
+        and status.get("delivery", {"state": "delivered"})["state"] == "delivered"
+        and (status.get("state") != "complete" or status.get("thinned", True))
+    )
+
+
 def build_timelines(operations: list[Operation]) -> dict[str, RunTimeline]:
     timelines: dict[str, RunTimeline] = {}
     submissions = [operation for operation in operations if operation.kind == "submit"]
@@ -97,6 +139,11 @@ def build_timelines(operations: list[Operation]) -> dict[str, RunTimeline]:
             job = operation.request["job"]
             submitted_s = min(each.start_s for each in submissions if each.request["job"] == job)
             timelines[run_id] = RunTimeline(run_id, job, submitted_s, operation.end_s)
+    retries = [operation for operation in operations if operation.kind == "retry"]
+    for operation in sorted(filter(is_successful, retries), key=lambda each: each.end_s):
+        source, run_id = timelines[operation.request["source_id"]], operation.response["run_id"]
+        timeline = RunTimeline(run_id, source.job, source.submitted_s, operation.end_s)
+        timelines.setdefault(run_id, timeline)
     for operation in operations:
         run_id = get_run_id(operation)
         if operation.kind == "list" and operation.is_ok:
@@ -135,10 +182,10 @@ def _extract_observations(operation: Operation) -> Iterator[Observation]:
     )
     if kind != "blob" and (is_unknown_run or (kind == "delete" and operation.is_ok)):
         yield Observation(operation, end_s, ABSENT)
-    elif operation.is_ok and kind in ("submit", "status", "slices", "cancel"):
+    elif operation.is_ok and kind in _STATUS_KINDS:
         yield _observe_status(operation, response)
     elif kind == "fetch" and is_successful(operation) and "step" not in operation.request:
         files = response["files"]
-        count = len(files["slice_digests"])
+        count = len(files["slice_digests"]) + len(files["omitted_indexes"])
         state = None if files["has_partial_label"] else "complete"
         yield Observation(operation, end_s, state, count, count)

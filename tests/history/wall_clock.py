@@ -5,6 +5,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+from .network_cut import NETWORK_CUT_SOURCE
+
 _SOURCE = """
 #include <fcntl.h>
 #include <stdint.h>
@@ -18,7 +20,7 @@ static volatile int64_t* offset_s = MAP_FAILED;
 
 __attribute__((constructor)) static void map_offset(void) {
   const int descriptor = open(getenv("CLOCK_OFFSET_PATH"), O_RDONLY);
-  offset_s = mmap(NULL, sizeof *offset_s, PROT_READ, MAP_SHARED, descriptor, 0);
+  offset_s = mmap(NULL, 2 * sizeof *offset_s, PROT_READ, MAP_SHARED, descriptor, 0);
   close(descriptor);
 }
 
@@ -33,7 +35,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 def build_clock_library(directory: Path) -> Path:
     path = directory / "clock.so"
     command = ["cc", "-shared", "-fPIC", "-x", "c", "-o", str(path), "-"]
-    subprocess.run(command, input=_SOURCE, text=True, check=True)
+    subprocess.run(command, input=_SOURCE + NETWORK_CUT_SOURCE, text=True, check=True)
     return path
 
 

@@ -7,7 +7,9 @@ import random
 from collections.abc import Iterator
 from pathlib import Path
 
+from .forcing import use_data_set
 from .operations import JsonObject
+from .store import STORE_NAME
 
 _DIFFUSIVE = {"horizontal_diffusivity_m2_s": 1000, "peak_current_m_s": 0.1}
 _ADVECTIVE = {"horizontal_diffusivity_m2_s": 50, "peak_current_m_s": 0.5}
@@ -92,6 +94,7 @@ class Workload:
     largest_grid: tuple[int, ...] = DEFAULT_LARGEST_GRID
     has_retention: bool = False
     has_edited_model: bool = False
+    has_night_keys: bool = False  # Data sets, delivery, thinning and run control.
 
     def generate_jobs(self, name_prefix: str, seed: int, first_index: int) -> Iterator[JsonObject]:
         """Yields jobs with distinct names, cycling through the variants from `first_index`."""
@@ -109,6 +112,8 @@ class Workload:
                 job["retention_days"] = generator.choice(_RETENTIONS_S) / SECONDS_PER_DAY
             if self.has_edited_model and index % _EDITED_MODEL_PERIOD == 0:
                 job = _use_edited_model(job, generator)
+            if self.has_night_keys:
+                job = _add_night_keys(job, index, generator)
             yield job
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
@@ -147,6 +152,16 @@ class Workload:
         }
 
 
+def _add_night_keys(job: JsonObject, index: int, generator: random.Random) -> JsonObject:
+    if index % 4 == 3:
+        job = use_data_set(job, generator)
+    if job["model"]["name"] == "ocean-heat" and index % 3 != 2:
+        job["deliver_to"] = STORE_NAME
+    if index % 13 != 4:
+        job["keep_every_slices"] = generator.choice((2, 3, 5, 16))
+    return job
+
+
 def _use_edited_model(job: JsonObject, generator: random.Random) -> JsonObject:
     """Returns `job` with an edited model, whose version string and file sizes never change."""
     return {key: value for key, value in job.items() if key != "scheme"} | {
@@ -178,10 +193,26 @@ def write_job_file(job: JsonObject, directory: Path) -> Path:
             for name, text in value.items():
                 (directory / name).parent.mkdir(exist_ok=True)
                 (directory / name).write_text(text)
-        elif isinstance(value, dict):
-            lines += [f"{key}.{name} = {json.dumps(item)}" for name, item in value.items()]
-        else:
-            lines.append(f"{key} = {json.dumps(value)}")
+        elif key != "forcing_seed":
+            lines += _format_assignments(key, value)
     path = directory / "job.toml"
     path.write_text("\n".join(lines) + "\n")
     return path
+
+
+def _format_assignments(key: str, value: object) -> Iterator[str]:
+    if isinstance(value, dict):
+        for name, item in value.items():
+            yield from _format_assignments(f"{key}.{name}", item)
+    else:
+        yield f"{key} = {_format_value(value)}"
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, dict):
+        return (
+            "{" + ", ".join(f"{key} = {_format_value(item)}" for key, item in value.items()) + "}"
+        )
+    if isinstance(value, list):
+        return "[" + ", ".join(map(_format_value, value)) + "]"
+    return json.dumps(value)
