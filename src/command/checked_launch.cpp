@@ -70,9 +70,11 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
     RETURN_IF_ERROR(restart::validate_state_file(files.state.back(), *values));
   }
   for (const ArchiveSource& file : launch.list_output_files()) {
-    const int index = *find_matching_pattern(launch.get_plan().output_patterns, file.name);
-    files.outputs.push_back(
-        {.name = file.name, .path = file.path, .pattern = model.outputs(index)});
+    LaunchFile& output = files.outputs.emplace_back(LaunchFile{file.name, file.path});
+    for (int index = 0; index < model.outputs_size(); ++index) {
+      if (find_matching_pattern({launch.get_plan().output_patterns[index]}, file.name))
+        output.patterns.push_back(model.outputs(index));
+    }
   }
   const std::vector attributes(model.volatile_attributes().begin(),
                                model.volatile_attributes().end());

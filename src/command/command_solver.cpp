@@ -76,6 +76,8 @@ CommandTaskOutput make_task_output(const SliceArchives& archives, int64_t step_c
     blob.set_digest(file.digest);
     blob.set_size_bytes(file.size_bytes);
   }
+  output.result.mutable_checked_output_kinds()->Add(archives.checked_output_kinds.begin(),
+                                                    archives.checked_output_kinds.end());
   output.result.set_work(static_cast<double>(step_count));
   return output;
 }
@@ -83,8 +85,8 @@ CommandTaskOutput make_task_output(const SliceArchives& archives, int64_t step_c
 }  // namespace
 
 Result<SliceArchives> CommandSolver::solve(StepRange steps, const BlobFile& start_state,
-                                           const fs::path& state_path,
-                                           const fs::path& outputs_path) const {
+                                           const fs::path& state_path, const fs::path& outputs_path,
+                                           const restart::OutputKinds& checked_output_kinds) const {
   if (const StepRange first = get_step_range(problem_, 0);
       steps.first_step_index == first.first_step_index && steps.step_count == first.step_count) {
     const Result<fs::path> directory = create_scratch_directory();
@@ -99,6 +101,7 @@ Result<SliceArchives> CommandSolver::solve(StepRange steps, const BlobFile& star
   RETURN_IF_ERROR(launch);
   const Result<LaunchFiles> files = run_launch(**launch, /*time_zone=*/"");
   RETURN_IF_ERROR(files);
+  RETURN_IF_ERROR(restart::check_output_kinds(files->outputs, checked_output_kinds));
   return archive_slice(*files, state_path, outputs_path);
 }
 
@@ -132,6 +135,7 @@ Result<SliceArchives> CommandSolver::solve_with_split_check(const BlobFile& star
   RETURN_IF_ERROR(archives);
   archives->check_step_count = launched_step_count - get_step_range(problem_, 0).step_count;
   archives->check_summary = check->summary;
+  archives->checked_output_kinds = check->output_kinds;
   return archives;
 }
 
@@ -154,7 +158,8 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
   }
   const StepRange steps = get_step_range(problem_, task.slice_index());
   const Result<SliceArchives> archives =
-      solve(steps, inputs.front(), get_output_path(0), get_output_path(1));
+      solve(steps, inputs.front(), get_output_path(0), get_output_path(1),
+            {task.checked_output_kinds().begin(), task.checked_output_kinds().end()});
   if (!archives && archives.error().code == ErrorCode::kInvalidArgument) {
     CommandTaskOutput refusal;  // Every host would give it, so it is the task's value.
     refusal.result.set_failure(escape_invalid_utf8(archives.error().message));

@@ -8,16 +8,18 @@
 #include <vector>
 
 #include "command/checked_launch.h"
+#include "restart/output_kinds.h"
 
 namespace parareal {
 
 struct SliceArchives {
   BlobFile state;
   std::optional<BlobFile> outputs{};  // Absent if the launch has written none.
-  // Only the first slice has these: the further steps that the split check has run, and its
-  // finding.
+  // Only the first slice has these: the further steps that the split check has run, its
+  // finding, and the outputs that it has compared.
   int64_t check_step_count = 0;
   std::string check_summary{};
+  restart::OutputKinds checked_output_kinds{};
 };
 
 struct CommandTaskOutput {
@@ -40,9 +42,11 @@ class CommandSolver {
   // Runs one launch, and writes its archives to the two paths. A failure of the model gives
   // kModelFailure. It may be a fault of this host, and so is not the slice's value. Thread-safe.
   // The steps of the first slice also run the split check, whose refusal is kInvalidArgument.
+  // So is an output outside `checked_output_kinds`, which a repeated slice may leave empty.
   Result<SliceArchives> solve(StepRange steps, const BlobFile& start_state,
                               const std::filesystem::path& state_path,
-                              const std::filesystem::path& outputs_path) const;
+                              const std::filesystem::path& outputs_path,
+                              const restart::OutputKinds& checked_output_kinds) const;
 
   // `inputs` are those of `task`. `initial_state` is the problem's input of that name, or null.
   Result<CommandTaskOutput> run_task(const pb::Task& task, std::span<const BlobFile> inputs,

@@ -38,8 +38,8 @@ PARAREAL_LAZY_FUNCTION(H5Pget_external_count);
 PARAREAL_LAZY_FUNCTION(H5Pget_layout);
 PARAREAL_LAZY_FUNCTION(H5check_version);
 PARAREAL_LAZY_FUNCTION(H5open);
-PARAREAL_LAZY_FUNCTION(nc__create);
-PARAREAL_LAZY_FUNCTION(nc__open);
+PARAREAL_LAZY_FUNCTION(nc__create);  // NOLINT(bugprone-reserved-identifier)
+PARAREAL_LAZY_FUNCTION(nc__open);    // NOLINT(bugprone-reserved-identifier)
 PARAREAL_LAZY_FUNCTION(nc_close);
 PARAREAL_LAZY_FUNCTION(nc_copy_att);
 PARAREAL_LAZY_FUNCTION(nc_def_dim);

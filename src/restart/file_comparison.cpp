@@ -248,7 +248,7 @@ Result<std::string> compare_outputs(std::span<const LaunchFile> split_files,
     std::vector<LaunchFile> files;
     std::ranges::copy_if(split_files, std::back_inserter(files), [&](const LaunchFile& file) {
       return file.name == reference.name ||
-             (file.pattern == reference.pattern && !reference_names.contains(file.name));
+             (file.patterns == reference.patterns && !reference_names.contains(file.name));
     });
     const Difference difference = find_output(files, reference, ignored_variables);
     if (!is_equal(difference)) return difference;

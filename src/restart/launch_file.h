@@ -11,7 +11,7 @@ struct LaunchFile {
   std::string name;            // Relative to the launch's directory. It appears in messages.
   std::filesystem::path path;  // A regular file, not a link, that no process writes any more.
   std::string type{};          // Such as ">f8", if the job declares one.
-  std::string pattern{};       // For an output, the unrendered entry of model.outputs.
+  std::vector<std::string> patterns{};  // The unrendered entries of model.outputs that match.
 };
 
 struct LaunchFiles {

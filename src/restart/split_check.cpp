@@ -48,10 +48,12 @@ class SplitChecker {
   Result<SplitCheckResult> check_launches() {
     RETURN_IF_ERROR(run_split_launches());
     std::this_thread::sleep_for(kStampResolution);  // Later launches get other stamps.
+    const Result<OutputKinds> kinds = list_output_kinds(outputs_);
+    RETURN_IF_ERROR(kinds);
     if (launches_.size() == 1) {
       RETURN_IF_ERROR(check_repeated_launch());
-      return SplitCheckResult{launches_.front(),
-                              fmt::format("two launches of {} are equal", describe_steps())};
+      return SplitCheckResult{
+          launches_.front(), fmt::format("two launches of {} are equal", describe_steps()), *kinds};
     }
     const Result<LaunchFiles> whole =
         run_launch(steps_.front(), steps_.back(), nullptr, kOtherTimeZone);
@@ -66,7 +68,8 @@ class SplitChecker {
     return SplitCheckResult{
         launches_.front(),
         fmt::format("{} give the same state and outputs with {} as in one launch", describe_steps(),
-                    describe_restarts())};
+                    describe_restarts()),
+        *kinds};
   }
 
  private:
@@ -109,7 +112,7 @@ class SplitChecker {
           run_launch(steps_.back(), end_step, launches_.empty() ? nullptr : &launches_.back(), "");
       RETURN_IF_ERROR(files);
       for (const LaunchFile& file : files->outputs) {
-        unmatched_patterns.erase(file.pattern);
+        for (const std::string& pattern : file.patterns) unmatched_patterns.erase(pattern);
         outputs_.push_back(file);
       }
       launches_.push_back(*std::move(files));

@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "restart/launch_file.h"
+#include "restart/output_kinds.h"
 
 namespace parareal::restart {
 
@@ -29,13 +30,14 @@ struct SplitCheckOptions {
   // The absolute step at which each slice of the run starts, and then the last one's end.
   std::vector<int64_t> boundary_steps;
   int64_t step_multiple = 1;                              // Appears in messages only.
-  std::vector<std::string> output_patterns{};             // As in LaunchFile::pattern.
+  std::vector<std::string> output_patterns{};             // As in LaunchFile::patterns.
   std::vector<std::string> launch_dependent_variables{};  // Not compared across a restart.
 };
 
 struct SplitCheckResult {
-  LaunchFiles first_slice;  // The caller need not launch it again.
-  std::string summary;      // Which launches were compared.
+  LaunchFiles first_slice;   // The caller need not launch it again.
+  std::string summary;       // Which launches were compared.
+  OutputKinds output_kinds;  // Later launches may write only these.
 };
 
 // `scratch_directory` exists, and the caller removes it. A difference is kInvalidArgument, with the

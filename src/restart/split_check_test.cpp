@@ -38,7 +38,7 @@ class SplitCheckTest : public testing::Test {
     const auto path =
         request.directory / fmt::format("means_{}", has_step_in_name_ ? request.start_step : 0);
     files.outputs = {is_netcdf_ ? write_series_file(path, means) : write_text_file(path, table)};
-    files.outputs[0].pattern = "means_*";
+    files.outputs[0].patterns = {"means_*"};
     RETURN_IF_ERROR(canonicalize_file(files.outputs[0], {}));
     return files;
   }

@@ -95,6 +95,26 @@ def test_step_multiple_repairs_a_model_that_restarts_only_at_even_steps(tmp_path
     Client(None).run("model", "check", job_path)
 
 
+def test_output_that_first_appears_after_the_check_needs_its_own_pattern(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def write_job(total: str, *patterns: str) -> Path:
+        script = COUNTER_SCRIPT.replace(
+            "done\n", f"  if [ $step = 7 ]; then echo {total} > annual_$step.txt; fi\ndone\n"
+        )
+        return write_counter_job(tmp_path / "job.toml", {"outputs": ["*.txt", *patterns]}, script)
+
+    # Like a mean without restarted sums, this depends on the launch's first step.
+    partial_total = "$((step - {{start_step}}))"
+    status = cluster.read_json("wait", cluster.submit(write_job(partial_total)), exit_code=1)
+    assert status["accepted_count"] <= 3
+    assert 'Add "annual_*.txt" to model.outputs' in status["error"]["message"]
+    refusal = Client(None).run("serial", tmp_path / "job.toml", "--raw", tmp_path, exit_code=2)
+    assert 'Add "annual_*.txt" to model.outputs' in refusal.stderr
+    assert "annual_7.txt differs" in read_check_failure(write_job(partial_total, "annual_*.txt"))
+    cluster.complete_run(write_job("$sum", "annual_*.txt"))
+
+
 def test_output_with_a_date_is_named(tmp_path: Path) -> None:
     script = COUNTER_SCRIPT + "date +%F > date.txt\n"
     job_path = write_counter_job(tmp_path / "job.toml", {"outputs": ["*.txt"]}, script)

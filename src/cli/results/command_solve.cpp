@@ -17,14 +17,16 @@ Result<CommandSolver> create_command_solver(LoadedJob job) {
 
 Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,
                                         int slice_index, int64_t end_step_index,
-                                        const BlobFile& start_state) {
+                                        const BlobFile& start_state,
+                                        const restart::OutputKinds& checked_output_kinds) {
   StepRange steps = get_step_range(problem, slice_index);
   steps.step_count = end_step_index - steps.first_step_index;
   SliceArchives solved;
   const Result<TemporaryBlob> state =
       create_temporary_blob([&](const std::filesystem::path& path) -> Result<BlobFile> {
         const Result<SliceArchives> archives =
-            solver.solve(steps, start_state, path, path.parent_path() / kOutputsDirectoryName);
+            solver.solve(steps, start_state, path, path.parent_path() / kOutputsDirectoryName,
+                         checked_output_kinds);
         RETURN_IF_ERROR(archives);
         solved = *archives;
         return archives->state;
@@ -38,7 +40,8 @@ Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::P
   certificate.set_predecessor_output_digest(start_state.digest);
   certificate.set_work(static_cast<double>(steps.step_count + solved.check_step_count));
   certificate.set_fine_solve_count(1);
-  return SolvedSlice{certificate, *state, solved.outputs, solved.check_summary};
+  return SolvedSlice{certificate, *state, solved.outputs, solved.check_summary,
+                     solved.checked_output_kinds};
 }
 
 Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& options,
@@ -57,13 +60,15 @@ Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& op
   RETURN_IF_ERROR(state);
 
   std::span<const SelectedSlice> selection = (*output)->get_selection();
+  restart::OutputKinds checked_output_kinds;
   for (int index = 0; !selection.empty(); ++index) {
     const bool is_selected = selection.front().source_index == index;
     const Result<SolvedSlice> slice = solve_command_slice(
         *solver, problem, index,
         is_selected ? selection.front().end_step_index : get_end_step_index(problem, index),
-        **state);
+        **state, checked_output_kinds);
     if (!slice) return job.attribute_error(slice.error());
+    if (index == 0) checked_output_kinds = slice->checked_output_kinds;
     certificates.push_back(slice->certificate);
     state = slice->state;
     if (!is_selected) continue;

@@ -10,7 +10,9 @@ struct SolvedSlice {
   pb::Certificate certificate;
   TemporaryBlob state;
   std::optional<BlobFile> outputs;  // Exists as long as `state` does.
-  std::string check_summary{};      // As in SliceArchives.
+  // Both are as in SliceArchives.
+  std::string check_summary{};
+  restart::OutputKinds checked_output_kinds{};
 };
 
 // `job` is complete. Refuses a job of another CPU class. An interrupt ends the solver's launches.
@@ -19,7 +21,8 @@ Result<CommandSolver> create_command_solver(LoadedJob job);
 // Solves the slice up to `end_step_index`.
 Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,
                                         int slice_index, int64_t end_step_index,
-                                        const BlobFile& start_state);
+                                        const BlobFile& start_state,
+                                        const restart::OutputKinds& checked_output_kinds = {});
 
 // Completes `job` and solves its slices in sequence. Returns the summary of CommandOutput::finish,
 // and appends to `certificates`.

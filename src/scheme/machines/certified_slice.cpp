@@ -132,6 +132,7 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
     if (!jump) return false;
     accepted_jump_ = *jump;
     history_ = message.window_history();
+    checked_output_kinds_ = message.checked_output_kinds();
     may_keep_iterate_ = handle_jump(message, *jump, history_) && iterate_ &&
                         compute_bound(message, *jump) <= get_budget(problem_, slice_index_);
     phase_ = AcceptancePhase::kTesting;
@@ -225,6 +226,7 @@ bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump
   accepted.set_is_accepted(true);
   accepted.set_error_bound(error_bound);
   *accepted.mutable_window_history() = history_;
+  *accepted.mutable_checked_output_kinds() = iterate_->get_checked_output_kinds();
   return true;
 }
 
@@ -245,7 +247,9 @@ void CertifiedSlice::replace_iterate(const pb::Blob& state, double jump,
       screening_.emplace(*std::move(task));
   }
   const TaskSequence sequence = sweep_end_index ? TaskSequence(*sweep_end_index) : segment_;
-  iterate_ = std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump, sequence);
+  pb::Task task = make_fine_task(slice_index_, state);
+  *task.mutable_checked_output_kinds() = checked_output_kinds_;
+  iterate_ = std::make_shared<FineIterate>(problem_, std::move(task), iterate_, jump, sequence);
   iterate_->poll(context);
 }
 

@@ -112,6 +112,7 @@ class CertifiedSlice : public SliceMachine {
   std::vector<PendingTask> probes_;
   std::optional<PendingTask> screening_;
   pb::WindowHistory history_;
+  google::protobuf::RepeatedField<uint32_t> checked_output_kinds_;  // Of the accepted input.
   WorkLog work_log_;
   SliceOutput output_;
 };

@@ -8,12 +8,12 @@
 
 namespace parareal {
 
-FineIterate::FineIterate(const pb::Problem& problem, int slice_index, pb::Blob start_state,
+FineIterate::FineIterate(const pb::Problem& problem, pb::Task fine_task,
                          std::shared_ptr<FineIterate> previous, double jump, TaskSequence sequence)
-    : slice_index_(slice_index),
-      growth_(get_growth_bound(problem, slice_index)),
-      start_state_(std::move(start_state)),
-      solve_(make_fine_task(slice_index, start_state_), sequence),
+    : slice_index_(fine_task.slice_index()),
+      growth_(get_growth_bound(problem, slice_index_)),
+      start_state_(fine_task.inputs(0)),
+      solve_(std::move(fine_task), sequence),
       previous_(std::move(previous)),
       previous_jump_(jump) {}
 

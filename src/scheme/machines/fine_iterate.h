@@ -14,9 +14,9 @@ namespace parareal {
 // Also tests the model's growth bound against the slice's previous iterate.
 class FineIterate {
  public:
-  // `jump` lies between `start_state` and the start state of `previous`, which may be null.
-  FineIterate(const pb::Problem& problem, int slice_index, pb::Blob start_state,
-              std::shared_ptr<FineIterate> previous, double jump, TaskSequence sequence);
+  // `jump` lies between the start states of `fine_task` and of `previous`, which may be null.
+  FineIterate(const pb::Problem& problem, pb::Task fine_task, std::shared_ptr<FineIterate> previous,
+              double jump, TaskSequence sequence);
 
   // Returns whether the solve and the test have finished, for this and every earlier iterate.
   bool poll(TaskContext& context);
@@ -31,6 +31,7 @@ class FineIterate {
   const pb::Blob* get_output() const { return solve_.get_output(); }
   // Null also if the slice has no diagnostics.
   const pb::Blob* get_diagnostics() const { return solve_.get_output(1); }
+  const auto& get_checked_output_kinds() const { return solve_.get_checked_output_kinds(); }
   std::string get_failure() const { return solve_.get_failure(); }
   // Describes the first contradiction of the growth bound up to this iterate, if there is one.
   const std::optional<std::string>& get_contradiction() const { return contradiction_; }

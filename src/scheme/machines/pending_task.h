@@ -50,6 +50,12 @@ class PendingTask {
   std::string get_failure() const;
   // Empty unless the task is a probe that has contradicted the growth bound.
   std::string get_contradiction() const { return result_ ? result_->contradiction() : ""; }
+  // Requires that the task has finished. Returns those of its result, or else those that it was
+  // given.
+  const google::protobuf::RepeatedField<uint32_t>& get_checked_output_kinds() const {
+    return result_->checked_output_kinds().empty() ? task_.checked_output_kinds()
+                                                   : result_->checked_output_kinds();
+  }
   double get_work() const { return result_ ? result_->work() : 0; }
 
   // Appends the inputs while the task is pending, and its outputs afterwards.

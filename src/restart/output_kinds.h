@@ -1,0 +1,24 @@
+// Output files whose names differ only in their numbers are of one kind. A pattern such as "*.nc"
+// can match a kind that first appears after the split check, such as an annual mean.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "restart/launch_file.h"
+
+namespace parareal::restart {
+
+// Ascending hashes.
+using OutputKinds = std::vector<uint32_t>;
+
+// Fails with kInvalidArgument if there are more kinds than a slice's message should carry.
+Result<OutputKinds> list_output_kinds(std::span<const LaunchFile> outputs);
+
+// Fails with kInvalidArgument unless each file's kind is in `checked_kinds`, or that is empty.
+Result<void> check_output_kinds(std::span<const LaunchFile> outputs,
+                                const OutputKinds& checked_kinds);
+
+}  // namespace parareal::restart
