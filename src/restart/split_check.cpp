@@ -1,9 +1,6 @@
 #include "restart/split_check.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <chrono>
 #include <deque>
 #include <numeric>
 #include <set>
@@ -17,77 +14,91 @@ namespace {
 
 // 24 hours ahead of UTC, so that a stamp of the local date differs too.
 constexpr const char* kOtherTimeZone = "AAA-24";
-constexpr std::chrono::seconds kStampResolution{1};
 
-// The steps at which the split launches end, of which the check needs at least the first
-// `required_count`. A model that restarts exactly at the multiples of some period does so at all
-// boundaries if the period divides their greatest common divisor. That holds exactly if it divides
-// both the first boundary and that boundary plus the divisor.
-struct SplitPlan {
-  explicit SplitPlan(const std::vector<int64_t>& boundary_steps)
-      : end_steps(boundary_steps.begin() + 1, boundary_steps.end()),
-        required_count(std::min<size_t>(2, end_steps.size())) {
-    const int64_t divisor = std::reduce(boundary_steps.begin(), boundary_steps.end() - 1,
-                                        int64_t{0}, std::gcd<int64_t, int64_t>);
-    if (end_steps.size() == 1 || divisor == end_steps[0]) return;
-    const int64_t second_step = end_steps[0] + divisor;
-    if (second_step < end_steps[1]) end_steps.insert(end_steps.begin() + 1, second_step);
-    required_count = std::min<size_t>(3, end_steps.size());
+bool is_identical(std::span<const LaunchFile> files, std::span<const LaunchFile> others) {
+  if (files.size() != others.size()) return false;
+  const Result<std::string> difference = compare_exactly(files, others);
+  return difference && difference->empty();
+}
+
+// Launches of which each starts from its predecessor's state.
+struct LaunchChain {
+  void append_launch(int64_t end_step, const LaunchFiles& files) {
+    steps.push_back(end_step);
+    launches.push_back(files);
+    outputs.insert(outputs.end(), files.outputs.begin(), files.outputs.end());
   }
 
-  std::vector<int64_t> end_steps;
-  size_t required_count;
+  std::string describe_steps() const {
+    return fmt::format("steps {} to {}", steps.front(), steps.back());
+  }
+  std::string describe_restarts() const {
+    if (launches.size() == 2) return fmt::format("a restart at step {}", steps[1]);
+    if (launches.size() == 3) return fmt::format("restarts at steps {} and {}", steps[1], steps[2]);
+    return fmt::format("{} restarts from step {} on", launches.size() - 1, steps[1]);
+  }
+
+  std::vector<int64_t> steps;  // Its start, and the end of each launch.
+  std::string time_zone;
+  std::deque<LaunchFiles> launches{};
+  std::vector<LaunchFile> outputs{};
 };
 
+// A model that restarts exactly at the multiples of some period does so at all boundaries if the
+// period divides their greatest common divisor. It divides a step count if it divides two steps
+// that are so far apart.
 class SplitChecker {
  public:
   SplitChecker(const SplitCheckOptions& options, const std::filesystem::path& scratch_directory,
                const LaunchFunction& launch)
-      : options_(options), scratch_directory_(scratch_directory), launch_(launch) {}
+      : options_(options),
+        boundaries_(options.boundary_steps),
+        divisor_(std::accumulate(boundaries_.begin(), boundaries_.end() - 1, int64_t{0},
+                                 std::gcd<int64_t, int64_t>)),
+        scratch_directory_(scratch_directory),
+        launch_(launch) {}
 
   Result<SplitCheckResult> check_launches() {
-    RETURN_IF_ERROR(run_split_launches());
-    std::this_thread::sleep_for(kStampResolution);  // Later launches get other stamps.
-    const Result<OutputKinds> kinds = list_output_kinds(outputs_);
-    RETURN_IF_ERROR(kinds);
-    if (launches_.size() == 1) {
-      RETURN_IF_ERROR(check_repeated_launch());
-      return SplitCheckResult{
-          launches_.front(), fmt::format("two launches of {} are equal", describe_steps()), *kinds};
+    LaunchChain slices{{boundaries_[0]}, ""};
+    RETURN_IF_ERROR(extend_chain(slices, boundaries_[1]));
+    if (const std::optional<int64_t> spacing = choose_restart_spacing();
+        spacing && find_unmatched_pattern(slices) == nullptr) {
+      const Result<LaunchChain> parts = split_first_slice(*spacing);
+      RETURN_IF_ERROR(parts);
+      const Result<std::string> refusal = find_difference(*parts, slices.launches.front());
+      RETURN_IF_ERROR(refusal);
+      // The run's own boundaries may be better aligned than step_multiple requires.
+      if (refusal->empty() || *spacing == divisor_) return make_result(slices, *parts, *refusal);
     }
-    const Result<LaunchFiles> whole =
-        run_launch(steps_.front(), steps_.back(), nullptr, kOtherTimeZone);
-    RETURN_IF_ERROR(whole);
-    // Equal bytes also show that the launches are repeatable. Otherwise that is checked first,
-    // because it would explain any difference.
-    if (!is_identical(whole->state, launches_.back().state) ||
-        !is_identical(whole->outputs, outputs_)) {
-      RETURN_IF_ERROR(check_repeated_launch());
-      RETURN_IF_ERROR(check_restarts(*whole));
+    RETURN_IF_ERROR(add_later_slices(slices));
+    if (slices.launches.size() == 1) {
+      RETURN_IF_ERROR(check_repeated_launch(slices, 0));
+      return make_result(slices, slices, "");
     }
-    return SplitCheckResult{
-        launches_.front(),
-        fmt::format("{} give the same state and outputs with {} as in one launch", describe_steps(),
-                    describe_restarts()),
-        *kinds};
+    wait_for_new_stamps();
+    LaunchChain whole{{boundaries_[0]}, kOtherTimeZone};
+    RETURN_IF_ERROR(extend_chain(whole, slices.steps.back()));
+    const Result<std::string> refusal = find_difference(slices, whole.launches.front());
+    RETURN_IF_ERROR(refusal);
+    return make_result(slices, slices, *refusal);
   }
 
  private:
-  static bool is_identical(std::span<const LaunchFile> files, std::span<const LaunchFile> others) {
-    if (files.size() != others.size()) return false;
-    const Result<std::string> difference = compare_exactly(files, others);
-    return difference && difference->empty();
+  static Result<SplitCheckResult> make_result(const LaunchChain& slices, const LaunchChain& split,
+                                              const std::string& refusal) {
+    if (!refusal.empty()) return Error{ErrorCode::kInvalidArgument, refusal};
+    const Result<OutputKinds> kinds = list_output_kinds(split.outputs);
+    RETURN_IF_ERROR(kinds);
+    return SplitCheckResult{
+        slices.launches.front(),
+        split.launches.size() == 1
+            ? fmt::format("two launches of {} are equal", split.describe_steps())
+            : fmt::format("{} give the same state and outputs with {} as in one launch",
+                          split.describe_steps(), split.describe_restarts()),
+        *kinds};
   }
 
-  std::string describe_steps() const {
-    return fmt::format("steps {} to {}", steps_.front(), steps_.back());
-  }
-  std::string describe_restarts() const {
-    const std::span steps = std::span(steps_).subspan(1, steps_.size() - 2);
-    if (steps.size() == 1) return fmt::format("a restart at step {}", steps[0]);
-    if (steps.size() == 2) return fmt::format("restarts at steps {} and {}", steps[0], steps[1]);
-    return fmt::format("{} restarts from step {} on", steps.size(), steps[0]);
-  }
+  void wait_for_new_stamps() const { std::this_thread::sleep_for(options_.stamp_resolution); }
 
   Result<LaunchFiles> run_launch(int64_t start_step, int64_t end_step, const LaunchFiles* previous,
                                  const std::string& time_zone) {
@@ -97,46 +108,95 @@ class SplitChecker {
     return launch_({start_step, end_step, previous, directory, time_zone});
   }
 
+  Result<void> extend_chain(LaunchChain& chain, int64_t end_step) {
+    const Result<LaunchFiles> files =
+        run_launch(chain.steps.back(), end_step,
+                   chain.launches.empty() ? nullptr : &chain.launches.back(), chain.time_zone);
+    RETURN_IF_ERROR(files);
+    chain.append_launch(end_step, *files);
+    return {};
+  }
+
+  const std::string* find_unmatched_pattern(const LaunchChain& chain) const {
+    std::set<std::string> matched_patterns;
+    for (const LaunchFile& file : chain.outputs) {
+      matched_patterns.insert(file.patterns.begin(), file.patterns.end());
+    }
+    for (const std::string& pattern : options_.output_patterns) {
+      if (!matched_patterns.contains(pattern)) return &pattern;
+    }
+    return nullptr;
+  }
+
+  // Returns a step count that divides all boundaries, if the first slice can be split at its
+  // multiples. The default step_multiple does not declare that a launch can end at any step.
+  std::optional<int64_t> choose_restart_spacing() const {
+    if (boundaries_.size() == 2) return std::nullopt;
+    const int64_t max_spacing = (boundaries_[1] - boundaries_[0]) / 2;
+    if (divisor_ <= max_spacing) return divisor_;
+    const int64_t multiple = options_.step_multiple;
+    if (multiple > 1 && multiple <= max_spacing && divisor_ % multiple == 0) return multiple;
+    return std::nullopt;
+  }
+
+  // Both restarts are in the slice's first half, so any period up to its length ends after them.
+  Result<LaunchChain> split_first_slice(int64_t spacing) {
+    wait_for_new_stamps();
+    const int64_t middle_step =
+        boundaries_[0] + (boundaries_[1] - boundaries_[0]) / spacing / 2 * spacing;
+    LaunchChain parts{{boundaries_[0]}, kOtherTimeZone};
+    for (const int64_t end_step : {middle_step - spacing, middle_step, boundaries_[1]}) {
+      if (end_step > boundaries_[0]) RETURN_IF_ERROR(extend_chain(parts, end_step));
+    }
+    return parts;
+  }
+
   // Continues until each output pattern has matched, since a mean over several slices is written
   // only at the end of its period.
-  Result<void> run_split_launches() {
-    const SplitPlan plan(options_.boundary_steps);
-    std::set<std::string> unmatched_patterns(options_.output_patterns.begin(),
-                                             options_.output_patterns.end());
-    steps_ = {options_.boundary_steps.front()};
-    for (const int64_t end_step : plan.end_steps) {
-      if (launches_.size() >= plan.required_count && unmatched_patterns.empty()) break;
-      // Only the first slice's state and the start state of the last launch are used again.
-      if (launches_.size() >= 3) remove_files(launches_[launches_.size() - 2].state);
-      Result<LaunchFiles> files =
-          run_launch(steps_.back(), end_step, launches_.empty() ? nullptr : &launches_.back(), "");
-      RETURN_IF_ERROR(files);
-      for (const LaunchFile& file : files->outputs) {
-        for (const std::string& pattern : file.patterns) unmatched_patterns.erase(pattern);
-        outputs_.push_back(file);
-      }
-      launches_.push_back(*std::move(files));
-      steps_.push_back(end_step);
+  Result<void> add_later_slices(LaunchChain& slices) {
+    std::set<int64_t> end_steps(boundaries_.begin() + 2, boundaries_.end());
+    size_t required_launch_count = 2;
+    if (!end_steps.empty() && divisor_ != boundaries_[1]) {
+      end_steps.insert(std::min(boundaries_[1] + divisor_, boundaries_.back()));
+      ++required_launch_count;
     }
-    if (unmatched_patterns.empty()) return {};
+    for (const int64_t end_step : end_steps) {
+      const size_t count = slices.launches.size();
+      if (count >= required_launch_count && find_unmatched_pattern(slices) == nullptr) break;
+      if (count > kMaxShortChainLength) {  // A long chain repeats only its last launch.
+        std::error_code error;
+        for (const LaunchFile& file : slices.launches[count - 2].state) remove(file.path, error);
+      }
+      RETURN_IF_ERROR(extend_chain(slices, end_step));
+    }
+    const std::string* pattern = find_unmatched_pattern(slices);
+    if (pattern == nullptr) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "model.outputs entry \"{}\" matches no file in {}; correct or remove it",
-                      *unmatched_patterns.begin(), describe_steps());
+                      *pattern, slices.describe_steps());
   }
 
-  static void remove_files(std::span<const LaunchFile> files) {
-    std::error_code error;
-    for (const LaunchFile& file : files) std::filesystem::remove(file.path, error);
+  // The shortest restarted launch that has written each kind of output, or else the last one.
+  static size_t choose_repeated_launch(const LaunchChain& chain) {
+    const size_t last_index = chain.launches.size() - 1;
+    if (chain.launches.size() != kMaxShortChainLength ||
+        chain.steps[2] - chain.steps[1] >= chain.steps[3] - chain.steps[2]) {
+      return last_index;
+    }
+    const Result<OutputKinds> kinds = list_output_kinds(chain.launches[1].outputs);
+    const Result<OutputKinds> last_kinds = list_output_kinds(chain.launches.back().outputs);
+    return kinds && last_kinds && std::ranges::includes(*kinds, *last_kinds) ? 1 : last_index;
   }
 
-  Result<void> check_repeated_launch() {
-    const size_t index = launches_.size() - 1;
-    const Result<LaunchFiles> files = run_launch(
-        steps_[index], steps_.back(), index == 0 ? nullptr : &launches_[index - 1], kOtherTimeZone);
+  Result<void> check_repeated_launch(const LaunchChain& chain, size_t index) {
+    wait_for_new_stamps();
+    const Result<LaunchFiles> files = run_launch(chain.steps[index], chain.steps[index + 1],
+                                                 index == 0 ? nullptr : &chain.launches[index - 1],
+                                                 chain.time_zone.empty() ? kOtherTimeZone : "");
     RETURN_IF_ERROR(files);
     for (const auto member : {&LaunchFiles::state, &LaunchFiles::outputs}) {
       const Result<std::string> difference =
-          compare_exactly((*files).*member, launches_.back().*member);
+          compare_exactly((*files).*member, chain.launches[index].*member);
       RETURN_IF_ERROR(difference);
       if (difference->empty()) continue;
       return make_error(
@@ -145,46 +205,52 @@ class SplitChecker {
           "with a wall-clock stamp to model.volatile_attributes, and move an output with dates or "
           "timings to model.logs. Otherwise make the model repeatable: fix its random seeds and "
           "the order of its sums",
-          steps_[index], steps_.back(), *difference);
+          chain.steps[index], chain.steps[index + 1], *difference);
     }
     return {};
   }
 
-  Result<void> check_restarts(const LaunchFiles& whole) const {
-    const std::vector<std::string>& ignored_variables = options_.launch_dependent_variables;
-    const auto refuse = [this](const char* subject, const std::string& difference,
-                               const char* remedy) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "restarting changes the model's {}: {} with {} differ from one launch: {}. "
-                        "Set step_multiple, now {}, {}. Add a NetCDF variable that only describes "
-                        "the launch to model.launch_dependent_variables",
-                        subject, describe_steps(), describe_restarts(), difference,
-                        options_.step_multiple, remedy);
+  // Returns the refusal of a difference between `split` and `whole`, or an empty string. Fails if
+  // the model is not repeatable, which would explain any difference.
+  Result<std::string> find_difference(const LaunchChain& split, const LaunchFiles& whole) {
+    const std::vector<LaunchFile>& state = split.launches.back().state;
+    if (is_identical(whole.state, state) && is_identical(whole.outputs, split.outputs)) {
+      return std::string();
+    }
+    RETURN_IF_ERROR(check_repeated_launch(split, choose_repeated_launch(split)));
+    const auto describe_refusal = [&](const char* subject, const std::string& difference,
+                                      const char* remedy) {
+      return fmt::format(
+          "restarting changes the model's {}: {} with {} differ from one launch: {}. Set "
+          "step_multiple, now {}, {}. Add a NetCDF variable that only describes the launch to "
+          "model.launch_dependent_variables",
+          subject, split.describe_steps(), split.describe_restarts(), difference,
+          options_.step_multiple, remedy);
     };
-    Result<std::string> difference =
-        compare_states(launches_.back().state, whole.state, ignored_variables);
+    const std::vector<std::string>& ignored_variables = options_.launch_dependent_variables;
+    Result<std::string> difference = compare_states(state, whole.state, ignored_variables);
     RETURN_IF_ERROR(difference);
     if (!difference->empty()) {
-      return refuse("state", *difference,
-                    "to a step count at whose multiples the model restarts exactly; enable its "
-                    "exact restarts; and list all its restart files in model.state");
+      return describe_refusal("state", *difference,
+                              "to a step count at whose multiples the model restarts exactly; "
+                              "enable its exact restarts; and list all its restart files in "
+                              "model.state");
     }
-    difference = compare_outputs(outputs_, whole.outputs, ignored_variables);
-    RETURN_IF_ERROR(difference);
-    if (difference->empty()) return {};
-    return refuse("outputs", *difference,
-                  "to a multiple of the steps in each averaging period, or move a file that is no "
-                  "result to model.logs");
+    difference = compare_outputs(split.outputs, whole.outputs, ignored_variables);
+    if (!difference || difference->empty()) return difference;
+    return describe_refusal("outputs", *difference,
+                            "to a multiple of the steps in each averaging period, or move a file "
+                            "that is no result to model.logs");
   }
 
+  static constexpr size_t kMaxShortChainLength = 3;
+
   const SplitCheckOptions& options_;
+  const std::vector<int64_t>& boundaries_;
+  const int64_t divisor_;  // Of the steps at which the slices start.
   const std::filesystem::path& scratch_directory_;
   const LaunchFunction& launch_;
   int launch_count_ = 0;
-  // Of the split launches: their boundaries, their files, and all their outputs in order.
-  std::vector<int64_t> steps_;
-  std::deque<LaunchFiles> launches_;
-  std::vector<LaunchFile> outputs_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 // repeated launch writes the same bytes. docs/restart-checks.md describes the check.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -29,9 +30,10 @@ using LaunchFunction = std::function<Result<LaunchFiles>(const LaunchRequest&)>;
 struct SplitCheckOptions {
   // The absolute step at which each slice of the run starts, and then the last one's end.
   std::vector<int64_t> boundary_steps;
-  int64_t step_multiple = 1;                              // Appears in messages only.
+  int64_t step_multiple = 1;
   std::vector<std::string> output_patterns{};             // As in LaunchFile::patterns.
   std::vector<std::string> launch_dependent_variables{};  // Not compared across a restart.
+  std::chrono::seconds stamp_resolution{1};  // The least time between compared launches.
 };
 
 struct SplitCheckResult {

@@ -59,7 +59,8 @@ class SplitCheckTest : public testing::Test {
 
   SplitCheckOptions options_{.boundary_steps = {},
                              .output_patterns = {"means_*"},
-                             .launch_dependent_variables = {"step_count"}};
+                             .launch_dependent_variables = {"step_count"},
+                             .stamp_resolution = {}};
   int restart_period_ = 1;
   int averaging_period_ = 1;
   bool is_netcdf_ = true;
@@ -76,10 +77,24 @@ TEST_F(SplitCheckTest, AcceptsAlignedBoundariesAfterTwoSlices) {
   EXPECT_THAT(launched_steps_, ElementsAre(Pair(0, 10), Pair(10, 20), Pair(0, 20), Pair(10, 20)));
 }
 
+TEST_F(SplitCheckTest, SplitsOnlyTheFirstSliceAtADeclaredMultiple) {
+  options_.step_multiple = averaging_period_ = 5;
+  EXPECT_EQ(check_boundaries({0, 30, 60, 90}), "");
+  EXPECT_THAT(launched_steps_,
+              ElementsAre(Pair(0, 30), Pair(0, 10), Pair(10, 15), Pair(15, 30), Pair(10, 15)));
+}
+
+TEST_F(SplitCheckTest, JudgesTheBoundariesIfTheDeclaredMultipleIsTooSmall) {
+  options_.step_multiple = 2;
+  averaging_period_ = 10;
+  EXPECT_EQ(check_boundaries({0, 20, 40, 60}), "");
+  EXPECT_THAT(check_boundaries({0, 16, 32, 48}), HasSubstr("a restart at step 16"));
+}
+
 TEST_F(SplitCheckTest, FindsAnInexactRestartAtALateBoundary) {
   restart_period_ = 2;
   EXPECT_THAT(check_boundaries({0, 10, 20, 30, 41, 52}),
-              AllOf(HasSubstr("changes the model's state"), HasSubstr("steps 10 and 11"),
+              AllOf(HasSubstr("changes the model's state"), HasSubstr("steps 4 and 5"),
                     HasSubstr("step_multiple")));
 }
 

@@ -45,8 +45,8 @@ def test_stamps_change_no_digest(
     assert len(read_files(tmp_path / "result", "*/outputs/*")) == 6
     with netCDF4.Dataset(tmp_path / "result/slice_00002/state/restart.nc") as dataset:
         assert dataset.ncattrs() == ["title"]
-    # Besides its three slices, the run solves slice 1 again, and slices 0 and 1 in one launch.
-    assert cluster.read_json("status", run_id)["work_ratio"] == 2
+    # Besides its three slices, the run solves slice 0 again, with a restart.
+    assert cluster.read_json("status", run_id)["work_ratio"] == pytest.approx(4 / 3)
 
 
 def test_boundary_inside_an_averaging_period_is_refused(
