@@ -883,6 +883,46 @@ paths:
             application/json:
               schema: { type: object, required: [revoked], properties: { revoked: { const: true } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/ensembles:
+    get:
+      operationId: listEnsembles
+      x-access: viewer
+      summary: All ensembles that have a run, oldest first.
+      responses:
+        "200":
+          description: The ensembles, without their members.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ensembles]
+                properties:
+                  ensembles: { type: array, items: { $ref: "#/components/schemas/Ensemble" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/ensembles/{ensemble}:
+    parameters:
+      - $ref: "#/components/parameters/Ensemble"
+    get:
+      operationId: getEnsemble
+      x-access: viewer
+      summary: An ensemble's state, and each member's run and settings.
+      responses:
+        "200":
+          description: The ensemble, with its members.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ensemble" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/ensembles/{ensemble}/cancel:
+    parameters:
+      - $ref: "#/components/parameters/Ensemble"
+    post:
+      operationId: cancelEnsemble
+      x-access: analyst
+      summary: Cancels all active members. It needs the token of the ensemble's owner, or of an operator.
+      responses:
+        "200":
+          description: The ensemble, with its members.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ensemble" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/trace:
     get:
       operationId: getTrace
@@ -918,6 +958,12 @@ components:
   securitySchemes:
     bearerToken: { type: http, scheme: bearer }
   parameters:
+    Ensemble:
+      name: ensemble
+      in: path
+      required: true
+      description: Its ID, or its name unless several ensembles have that (409).
+      schema: { type: string }
     DataSet:
       { name: data_set, in: path, required: true, description: A name or an ID., schema: { type: string } }
     RunId:
@@ -1229,6 +1275,29 @@ components:
       additionalProperties: false
       properties:
         expected_control_version: { $ref: "#/components/schemas/ExpectedControlVersion" }
+    Ensemble:
+      type: object
+      required: [ensemble_id, name, owner, submitted_at_ms, member_count, state, state_counts]
+      properties:
+        ensemble_id: { $ref: "#/components/schemas/RunId" }
+        name: { type: string }
+        owner: { type: string }
+        submitted_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        member_count: { type: integer }
+        state:
+          enum: [unavailable, running, queued, failed, cancelled, incomplete, complete]
+          description: The first of these that a member has; incomplete stands for a missing one.
+        state_counts:
+          description: The members by state. One that is deleted or not submitted is `missing`.
+          type: object
+          additionalProperties: { type: integer }
+        members:
+          description: In member order, the latest of each member's run and its retries.
+          type: array
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/Run"
+              - $ref: "#/components/schemas/UnavailableRun"
     EnsembleMember:
       description: A run's position in an ensemble. It is not part of the job.
       type: object

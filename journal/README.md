@@ -80,6 +80,8 @@ open ones.
 | [run-logs](run-logs.md) | How does a model's output reach its analyst? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
+| [ensemble-object](ensemble-object.md) | What makes members one ensemble, and how are their files joined? |
+| [run-control](run-control.md) | Where are updates and holds stored, and how does a retry reuse slices? |
 | [study-timings](study-timings.md) | How long do a study's steps take through each client? |
 | [model-host](model-host.md) | Where does a model's code run, what does that cost, and which of its failures count? |
 | [own-models](own-models.md) | How do models get several variables, and run in Python? |

@@ -9,6 +9,7 @@ dataset = run.open_dataset("gulf-stream.nc")
 """
 
 from parareal.client import Client
+from parareal.ensemble import Ensemble
 from parareal.errors import (
     ClusterUnavailableError,
     ConfigurationError,
@@ -18,7 +19,17 @@ from parareal.errors import (
     SubmissionWarning,
 )
 from parareal.inputs import inspect_inputs
-from parareal.records import AcceptedSlice, DataSet, Delivery, Demand, LogEntry, RunStatus, Token
+from parareal.records import (
+    AcceptedSlice,
+    DataSet,
+    Delivery,
+    Demand,
+    EnsembleMember,
+    EnsembleStatus,
+    LogEntry,
+    RunStatus,
+    Token,
+)
 from parareal.run import Run
 
 __all__ = [
@@ -29,6 +40,9 @@ __all__ = [
     "DataSet",
     "Delivery",
     "Demand",
+    "Ensemble",
+    "EnsembleMember",
+    "EnsembleStatus",
     "LogEntry",
     "PararealError",
     "RefusedError",

@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlencode
 
 from parareal._arrays import store_input_arrays
@@ -16,9 +16,13 @@ from parareal._executable import Executable, get_executable_name
 from parareal._jobs import names_plugin, needs_executable, normalize_job, open_job_file
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
+from parareal.ensemble import Ensemble, read_ensemble_status
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
-from parareal.records import DataSet, Demand, RunStatus, Token, TokenRole
+from parareal.records import DataSet, Demand, EnsembleStatus, RunStatus, Token, TokenRole
 from parareal.run import Run
+
+if TYPE_CHECKING:
+    import xarray
 
 # A submission waits for its model to be created, for up to 120 s, possibly behind others.
 _VALIDATION_TIMEOUT_S = 280.0
@@ -64,18 +68,38 @@ class Client:
             request_id: The same job with the same ID is the same run, so a restarted workflow
                 does not submit twice. Another job with that ID is refused.
         """
-        (run,) = self._submit_runs(job, request_id, allows_ensemble=False)
-        return run
+        (answer,) = self._submit_runs(job, request_id, allows_ensemble=False)
+        return self._create_run(answer)
 
     def submit_ensemble(
         self, job: Mapping[str, object] | str | os.PathLike[str], *, request_id: str | None = None
-    ) -> list[Run]:
-        """Returns one run per member of the job's `ensemble`, in member order.
+    ) -> Ensemble:
+        """Returns the job's `ensemble`, which is also the list of its members' runs.
 
         The arguments are those of `submit_job`. Nothing is submitted if a member is invalid. After
         any other error, a call with the same `request_id` submits only the missing members.
         """
-        return self._submit_runs(job, request_id, allows_ensemble=True)
+        answers = self._submit_runs(job, request_id, allows_ensemble=True)
+        ensemble_id = answers[0].get("ensemble", {}).get("ensemble_id")
+        runs = map(self._create_run, answers)
+        return Ensemble(ensemble_id, runs, self._transport, self._executable)
+
+    def get_ensemble(self, name_or_id: str) -> Ensemble:
+        """Returns a handle. A name that several ensembles have is refused."""
+        status = read_ensemble_status(self._transport, name_or_id)
+        runs = [self.get_run(member.run_id) for member in status.members]
+        return Ensemble(status.ensemble_id, runs, self._transport, self._executable)
+
+    def open_ensemble(
+        self, name_or_id: str, path: str | os.PathLike[str], **options: Any
+    ) -> "xarray.Dataset":
+        """Calls `Ensemble.open_dataset`: one dataset with the dimension `member`."""
+        return self.get_ensemble(name_or_id).open_dataset(path, **options)
+
+    def list_ensembles(self) -> list[EnsembleStatus]:
+        """Returns all ensembles, oldest first, without their members."""
+        ensembles = self._transport.request_json("GET", "/v1/ensembles")["ensembles"]
+        return [EnsembleStatus.parse_json(ensemble) for ensemble in ensembles]
 
     def get_run(self, run_id: str) -> Run:
         """Returns a handle. An unknown `run_id` is refused when the handle is first used."""
@@ -194,24 +218,22 @@ class Client:
         job: Mapping[str, object] | str | os.PathLike[str],
         request_id: str | None,
         allows_ensemble: bool,
-    ) -> list[Run]:
+    ) -> list[dict[str, Any]]:
         if request_id == "":
             raise RefusedError("request_id is empty; expected None or a non-empty string")
         if isinstance(job, Mapping):
             with store_input_arrays(job) as file_job:
-                answers = self._submit_mapping(normalize_job(file_job), request_id, allows_ensemble)
-        else:
-            answers = self._submit_file(job, request_id, allows_ensemble)
-        return [
-            Run(
-                answer["run_id"],
-                self._transport,
-                self._executable,
-                # The problem of a queued run is provisional.
-                None if answer["state"] == "queued" else answer["problem_sha256"],
-            )
-            for answer in answers
-        ]
+                return self._submit_mapping(normalize_job(file_job), request_id, allows_ensemble)
+        return self._submit_file(job, request_id, allows_ensemble)
+
+    def _create_run(self, answer: Mapping[str, Any]) -> Run:
+        return Run(
+            answer["run_id"],
+            self._transport,
+            self._executable,
+            # The problem of a queued run is provisional.
+            None if answer["state"] == "queued" else answer["problem_sha256"],
+        )
 
     def _submit_file(
         self, path: str | os.PathLike[str], request_id: str | None, allows_ensemble: bool

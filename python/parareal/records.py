@@ -126,6 +126,34 @@ class RunStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class EnsembleStatus:
+    """An ensemble at one moment."""
+
+    ensemble_id: str
+    name: str
+    owner: str
+    state: RunState | Literal["incomplete"]
+    """Active while any member is. "incomplete" if all members that have runs are complete."""
+    member_count: int
+    state_counts: Mapping[str, int] = field(hash=False)
+    """Of the members. One that has no run counts as "missing"."""
+    members: tuple[RunStatus, ...]
+    """The latest run of each member. Empty in `Client.list_ensembles`."""
+
+    @classmethod
+    def parse_json(cls, document: Mapping[str, Any]) -> Self:
+        return cls(
+            ensemble_id=document["ensemble_id"],
+            name=document["name"],
+            owner=document["owner"],
+            state=document["state"],
+            member_count=document["member_count"],
+            state_counts=document["state_counts"],
+            members=tuple(map(RunStatus.parse_json, document.get("members", ()))),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class Demand:
     """The solve slots that the queue can use."""
 

@@ -46,6 +46,22 @@ def _format_region(region: Region) -> str:
     )
 
 
+def format_fetch_options(
+    output_path: Path,
+    *,
+    region: Region | None = None,
+    variables: str | Sequence[str] = (),
+    **options: object,
+) -> dict[str, object]:
+    """Returns the options of `parareal fetch` for the arguments of `Run.fetch_netcdf`."""
+    return {
+        "output": output_path,
+        "region": _format_region(region) if region else None,
+        "variables": (variables if isinstance(variables, str) else ",".join(variables)) or None,
+        **{name.replace("_", "-"): value for name, value in options.items()},
+    }
+
+
 class Run:
     """A handle from `Client.submit_job` or `Client.get_run`."""
 
@@ -219,18 +235,18 @@ class Run:
             unverified: Permits a plug-in's run from before format 4. The file is then labelled so.
         """
         output_path = Path(path).absolute()
-        options = {
-            "output": output_path,
-            "step": step,
-            "every": every,
-            "partial": partial,
-            "chain": chain,
-            "chain-from": chain_from,
-            "unverified": unverified,
-            "series": series,
-            "region": _format_region(region) if region else None,
-            "variables": (variables if isinstance(variables, str) else ",".join(variables)) or None,
-        }
+        options = format_fetch_options(
+            output_path,
+            step=step,
+            every=every,
+            partial=partial,
+            series=series,
+            region=region,
+            variables=variables,
+            chain=chain,
+            chain_from=chain_from,
+            unverified=unverified,
+        )
         self._executable.run_command("fetch", self.run_id, options)
         return output_path
 

@@ -60,6 +60,8 @@ Endpoint update_run, hold_run, release_run;
 Endpoint retry_run;
 // log_endpoint.cpp
 Endpoint get_logs;
+// ensemble_endpoints.cpp
+Endpoint list_ensembles, get_ensemble, cancel_ensemble;
 // delivery_endpoints.cpp
 Endpoint get_delivery;
 // node_endpoints.cpp

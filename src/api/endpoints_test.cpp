@@ -208,6 +208,7 @@ TEST_F(EndpointsTest, ListSamplesAnUntimedRunOnce) {
 TEST_F(EndpointsTest, InputsOfALowPriorityRunAreFetchedForItsSample) {
   backend.costs.demands.clear();
   run.mutable_job()->set_priority(pb::PRIORITY_LOW);
+  run.set_priority(pb::PRIORITY_LOW);
   run.mutable_job()->mutable_problem()->mutable_model()->add_inputs();
   EXPECT_TRUE(call_endpoint("GET", "/v1/runs")["runs"][0].contains("expected_finish_at_ms"));
   EXPECT_EQ(std::ranges::count_if(backend.requests, &pb::ClientRequest::has_fetch_blob), 1);

@@ -54,12 +54,12 @@ class Retry : public std::enable_shared_from_this<Retry> {
 
   void find_continuations(const pb::RunStatus& retry, const Completion& complete) {
     pb::ClientRequest request;
-    request.mutable_list_runs();
+    request.mutable_list_runs()->mutable_filter()->set_predecessor_run_id(
+        retry.retry_source().run_id());
     const auto handle_list = [this, retry, complete](const Result<pb::ClientResponse>& list) {
       if (!list) return complete(list.error());
       Result<void> outcome = check_list_quorum(*list);
       for (const pb::RunStatus& run : list->runs()) {
-        if (run.predecessor_run_id() != retry.retry_source().run_id()) continue;
         if (run.is_unavailable()) {
           outcome =
               make_error(ErrorCode::kUnavailable,

@@ -6,6 +6,7 @@ import mimetypes
 import random
 import threading
 import time
+from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
@@ -118,6 +119,7 @@ class SyntheticCluster(ThreadingHTTPServer):
         ]
         self.runs = [make_run(index, slice_count, generator) for index in range(run_count)]
         self.is_available = True
+        self.ensembles = []
         self.reference_count = 1  # Of each draining node.
         self.targets = []  # Of all API requests.
         self.make_surface = make_surface
@@ -130,6 +132,20 @@ class SyntheticCluster(ThreadingHTTPServer):
         self.shutdown()
         self.server_close()
 
+    def list_runs(self, query: dict[str, str]) -> dict[str, object]:
+        runs = [
+            run
+            for run in self.runs
+            if run["state"] in query.get("state", run["state"]).split(",")
+            and not ("active" in query and "finished_at_ms" in run)
+        ]
+        if query.get("order") == "newest":
+            runs.reverse()
+        limit = int(query.get("limit", len(runs)))
+        state_counts = Counter(run["state"] for run in runs)
+        page = {"runs": runs[:limit], "run_count": len(runs), "state_counts": state_counts}
+        return page | ({"next_cursor": "unused"} if limit < len(runs) else {})
+
     def answer_request(self, target):
         """Returns bytes, a JSON document, or None for an unknown run."""
         self.targets.append(target)
@@ -137,13 +153,13 @@ class SyntheticCluster(ThreadingHTTPServer):
         segments = url.path.split("/")[2:]
         if segments == ["cluster"]:
             return {"answering_node": "node-0", "nodes": self.nodes}
+        if segments == ["ensembles"]:
+            return {"ensembles": self.ensembles}
         if segments[0] == "nodes":
             count = self.reference_count
             return {"name": segments[1], "safe_to_stop": count == 0, "reference_count": count}
-        if target == "/v1/runs?active=1":
-            return {"runs": [run for run in self.runs if "finished_at_ms" not in run]}
         if segments == ["runs"]:
-            return {"runs": self.runs}
+            return self.list_runs(dict(parse_qsl(url.query)))
         run = next((run for run in self.runs if run["run_id"] == segments[1]), None)
         if run is None:
             return None

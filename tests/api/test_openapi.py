@@ -146,6 +146,19 @@ def exercise_cancelled_run(api):
     api.call("deleteRun", run_id=retry["run_id"])
 
 
+def exercise_ensemble(api: DocumentedApi) -> None:
+    member = {"ensemble_id": "e" * 16, "name": "open api", "member_index": 1, "member_count": 2}
+    body = {"request_id": "openapi-member", "job": SMALL_JOB | SLOW_JOB}
+    api.call("submitRun", body | {"ensemble": member | {"member_count": 1}}, expected_status=400)
+    member["settings"] = {"model.seed": 0}
+    api.call("submitRun", body | {"ensemble": member})
+    assert api.call("getEnsemble", ensemble="open%20api")["members"][0]["ensemble"] == member
+    assert "open api" in [entry["name"] for entry in api.call("listEnsembles")["ensembles"]]
+    ensemble = api.call("cancelEnsemble", ensemble=member["ensemble_id"])
+    assert ensemble["state_counts"] == {"cancelled": 1, "missing": 1}
+    api.call("getEnsemble", ensemble="absent", expected_status=404)
+
+
 def exercise_data_set(api: DocumentedApi) -> None:
     def upload_blob(content: bytes) -> str:
         sha256 = hashlib.sha256(content).hexdigest()
@@ -212,6 +225,7 @@ def test_every_operation_answers_as_documented(api, start_cluster, tmp_path):
     exercise_node_operations(api)
     exercise_complete_run(api)
     exercise_cancelled_run(api)
+    exercise_ensemble(api)
     exercise_plugin_run(api)
     exercise_data_set(api)
     exercise_token(api)
@@ -263,6 +277,7 @@ def test_client_without_the_token_gets_nothing(cluster, api, make_job, token):
     sha256 = cluster.get_accepted_events(run_id)[0]["sha256"]
     parameters = {"run_id": run_id, "sha256": sha256, "node_name": cluster.nodes[1]["name"]}
     parameters |= {"model_name": "cooling", "data_set": "forcing", "token": "alice"}
+    parameters["ensemble"] = "study"
     public_operations = {key for key, value in OPERATIONS.items() if value[2].get("security") == []}
     assert public_operations == PUBLIC_OPERATIONS
 

@@ -68,6 +68,7 @@ def test_each_operation_admits_exactly_its_documented_roles(start_cluster):
         send_request(api_url, tokens["owner"], "POST", "/v1/data-sets", {"name": level})
         parameters = {"run_id": run["run_id"], "data_set": level, "sha256": "0" * 64}
         parameters |= {"node_name": "absent", "model_name": "absent", "token": "absent"}
+        parameters["ensemble"] = "absent"
         for method, path, operation in sorted(operations, key=lambda entry: entry[0] == "DELETE"):
             status, answer = send_request(
                 api_url, tokens[level], method, path.format(**parameters), {}

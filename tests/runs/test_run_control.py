@@ -10,15 +10,16 @@ import netCDF4
 import numpy
 import parareal
 import pytest
+from support.artificial_cost import reduce_artificial_cost
 from support.harness import BINARY_DIRECTORY, SLOW_JOB, SMALL_JOB, Cluster, wait_until
 
 JobFactory = Callable[..., Path]
-# Lasts several seconds after its first saved slices.
+# Has 115 s of work.
 MEANS_JOB: dict[str, Any] = {
-    "steps": 2880,
-    "slices": 20,
+    "steps": 11520,
+    "slices": 80,
     "output": {"means": "5 days", "sampling": "day"},
-    "cost": {"step_cost_us": 3000, "mode": "sleep"},
+    "cost": {"step_cost_us": 10000, "mode": "sleep"},
 }
 
 
@@ -47,12 +48,14 @@ def list_solved_slices(cluster: Cluster, run_id: str) -> set[int]:
 
 @pytest.mark.parametrize("method", ["sequential", "windowed"])
 def test_retry_has_the_bits_of_an_uninterrupted_run(
-    cluster: Cluster, make_job: JobFactory, tmp_path: Path, method: str
+    start_cluster: Callable[..., Cluster], make_job: JobFactory, tmp_path: Path, method: str
 ) -> None:
+    cluster = start_cluster(3)
     keys = MEANS_JOB | {"scheme": {"method": method}}
     run_id = cluster.submit(make_job(**keys))
     cluster.wait_for_slices(run_id, 2)
     saved_count = cluster.read_json("cancel", run_id)["accepted_count"]
+    reduce_artificial_cost(cluster)
 
     retry = cluster.read_json("retry", run_id[:8])
     assert retry["retried_run_id"] == run_id
@@ -70,15 +73,17 @@ def test_retry_has_the_bits_of_an_uninterrupted_run(
     assert min(solved_indexes) >= saved_count
 
 
-def test_retry_requeues_continuations(cluster: Cluster, make_job: JobFactory) -> None:
-    name = uuid.uuid4().hex
-    run_ids = [cluster.submit(make_job(**SLOW_JOB | {"name": name, "slices": 25, "steps": 250}))]
-    cluster.run("hold", run_ids[0])
+def test_retry_requeues_continuations(
+    start_cluster: Callable[..., Cluster], make_job: JobFactory
+) -> None:
+    cluster, name = start_cluster(3), "chain"
+    run_ids = [cluster.submit(make_job(**SLOW_JOB | {"name": name, "slices": 10}))]
     for _ in range(2):
         run_ids.append(cluster.submit(make_job(name=name, continue_from=run_ids[-1], cost={})))
     cluster.run("cancel", run_ids[0])
     assert cluster.wait_for_state(run_ids[1], "failed")["error"]["code"] == "predecessor_cancelled"
     assert "retry that run first" in cluster.run("retry", run_ids[1], exit_code=2).stderr
+    reduce_artificial_cost(cluster)
 
     retry = cluster.read_json("retry", run_ids[0])
     first, second = retry["continuations"]

@@ -47,6 +47,12 @@ export function isActive(run) {
   return run.state === "queued" || run.state === "running";
 }
 
+// How long before its deadline a run ends, or is expected to. NaN if that is unknown.
+export function getSlackMs(run) {
+  if (isActive(run)) return Math.min(1000 * run.slack_s, run.deadline_at_ms - Date.now());
+  return run.state === "complete" ? run.deadline_at_ms - run.finished_at_ms : NaN;
+}
+
 // Whether a slice of a run's activity has a fine solution and waits to be accepted.
 export function isSolved(slice) {
   return slice.phase === "waiting_for_predecessor" && slice.fine_solve_count > 0;

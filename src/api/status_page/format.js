@@ -1,5 +1,7 @@
 // Numbers and times as text.
 
+import { getSlackMs } from "./api.js";
+
 const TIME_OPTIONS = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
 const minuteFormat = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
 const secondFormat = new Intl.DateTimeFormat(
@@ -70,6 +72,14 @@ export function formatWorkRatio(run) {
 export function formatFinishTime(run) {
   if (run.finished_at_ms) return formatTime(run.finished_at_ms);
   return run.expected_finish_at_ms ? `≈ ${formatTime(run.expected_finish_at_ms)}` : MISSING_VALUE;
+}
+
+export function formatDeadline(run) {
+  if (!run.deadline_at_ms) return "";
+  const slackMs = getSlackMs(run);
+  if (Number.isNaN(slackMs)) return formatTime(run.deadline_at_ms);
+  const slack = `${formatDuration(Math.abs(slackMs))} ${slackMs < 0 ? "late" : "slack"}`;
+  return `${formatTime(run.deadline_at_ms)}, ${slack}`;
 }
 
 export function getRunLabel(run) {

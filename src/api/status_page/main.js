@@ -2,6 +2,7 @@
 
 import { clearToken, fetchJson, getToken, setToken } from "./api.js";
 import { getElement } from "./dom.js";
+import { createEnsembleTable } from "./ensemble_table.js";
 import { renderHealth, showBanner } from "./health.js";
 import { addConditions, loadDrainStatuses } from "./node_conditions.js";
 import { startTokenExchange } from "./node_links.js";
@@ -23,6 +24,10 @@ let nodes = [];
 let runs = [];
 const nodeList = new NodeList();
 const runTable = createRunTable(navigateToRun);
+const ensembleTable = createEnsembleTable((ensembleId) => {
+  runTable.setFilter(`ensemble:${ensembleId}`);
+  getElement("runs").scrollIntoView();
+});
 const runDetail = new RunDetail((runId) => runs.find((run) => run.run_id === runId));
 const clusterPoller = new Poller({
   load: () => fetchJson("v1/cluster"),
@@ -91,6 +96,10 @@ function handleUpdate(poller) {
   getElement("dashboard").hidden = false;
   if (poller === runPoller) {
     runs = sortRuns(runPoller.value?.runs ?? []);
+    getElement("run-note").hidden = !runPoller.value?.stateCounts;
+    const ensembles = runPoller.value?.ensembles ?? [];
+    ensembleTable.update(ensembles.toReversed());
+    getElement("ensembles").hidden = ensembles.length === 0;
     if (runDetail.runId === null && runPoller.value) {
       selectFirstRun();
     } else if (runPoller.value) {
@@ -101,7 +110,7 @@ function handleUpdate(poller) {
     nodes = addConditions(clusterPoller.value?.nodes ?? [], drainStatuses);
     nodeList.update(nodes);
   }
-  renderSummary(runPoller.value && runs, clusterPoller.value && nodes);
+  renderSummary(runPoller.value && runs, clusterPoller.value && nodes, runPoller.value?.stateCounts);
   updateHealth();
 }
 

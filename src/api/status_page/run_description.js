@@ -3,8 +3,8 @@
 import { isActive, isSolved } from "./api.js";
 import { createRunLink } from "./dom.js";
 import {
-  MISSING_VALUE, formatCount, formatDuration, formatErrorBound, formatFinishTime, formatQuantity,
-  formatWorkRatio, getErrorUnits, getRunLabel,
+  MISSING_VALUE, formatCount, formatDeadline, formatDuration, formatErrorBound, formatFinishTime,
+  formatQuantity, formatWorkRatio, getErrorUnits, getRunLabel,
 } from "./format.js";
 
 function describeQueuedSlice(run, slice, findRun) {
@@ -36,6 +36,7 @@ export function describeProgress(run, findRun) {
     const firstIndex = run.accepted_count - run.recomputing_slice_count;
     return [`Recomputing ${quantity}, from slice ${firstIndex}.`];
   }
+  if (run.held) return ["Held: it uses no slot until parareal release."];
   if (run.state === "queued" && !run.awaits_predecessor) {
     return [run.queue_position ? `Number ${run.queue_position} in the queue.` : "Queued."];
   }
@@ -82,6 +83,11 @@ function describeDelivery({ state, slice_count, url, deliver_to, error }) {
   return `${state}: ${text}${error ? `; ${error}` : ""}`;
 }
 
+function describeMember({ name, member_index, settings = {} }) {
+  const values = Object.entries(settings).map(([key, value]) => `${key} = ${JSON.stringify(value)}`);
+  return [`${name}, member ${member_index}`, ...values].join("; ");
+}
+
 // Returns [term, value] pairs.
 export function listFacts(run) {
   const savedPercent = Math.floor((100 * run.accepted_count) / run.slice_count);
@@ -96,6 +102,11 @@ export function listFacts(run) {
     "Work ratio": formatWorkRatio(run),
     Elapsed: formatDuration((run.finished_at_ms ?? Date.now()) - run.submitted_at_ms),
     Finish: formatFinishTime(run),
+    Deadline: formatDeadline(run),
+    Retention: run.retention_days && formatQuantity(run.retention_days, "day"),
+    Ensemble: run.ensemble && describeMember(run.ensemble),
+    "Retry of": run.retried_run_id && createRunLink(run.retried_run_id, run.retried_run_id),
+    Reused: run.reused_slice_count && formatQuantity(run.reused_slice_count, "slice"),
     Delivery: run.delivery && describeDelivery(run.delivery),
     Gangs: isActive(run) &&
       (run.gang_count ? `${run.gang_count}, with ${formatQuantity(run.gang_size, "slot")}` : "none"),

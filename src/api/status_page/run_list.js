@@ -1,20 +1,54 @@
-// Loads the list of runs. Each listed run costs a quorum read, so a long history is listed rarely.
+// Loads the list of runs. Each listed run costs a quorum read, so a long history is listed rarely,
+// and of a very long list only a part.
 
 import { fetchJson, hasEnded } from "./api.js";
 
 const LISTING_INTERVAL_PER_ENDED_RUN_MS = 30;
+const PARTIAL_LISTING_INTERVAL_MS = 15_000;
+// Beyond either of these, the list is partial.
+const MAX_RUN_COUNT = 2500;
+const MAX_ACTIVE_RUN_COUNT = 300;
+const PARTIAL_LIST_QUERIES = [
+  "state=running", "state=queued&limit=100", "state=failed&order=newest&limit=100",
+  "order=newest&limit=300",
+];
 
 export function getFullListingIntervalMs(runs) {
   return LISTING_INTERVAL_PER_ENDED_RUN_MS * runs.filter(hasEnded).length;
 }
 
-// Returns {runs, fullyListedAtMs}. `previous` is the last such result, or null.
-export async function loadRunList(previous) {
-  if (previous && Date.now() < previous.fullyListedAtMs + getFullListingIntervalMs(previous.runs)) {
-    const { runs: activeRuns } = await fetchJson("v1/runs?active=1");
-    const activeIds = new Set(activeRuns.map((run) => run.run_id));
-    const otherRuns = previous.runs.filter((run) => !activeIds.has(run.run_id));
-    if (otherRuns.every(hasEnded)) return { ...previous, runs: [...otherRuns, ...activeRuns] };
+// Returns null if a run has ended, or too many are active.
+async function refreshActiveRuns(previous) {
+  const { runs: activeRuns, next_cursor } =
+    await fetchJson(`v1/runs?active=1&limit=${MAX_ACTIVE_RUN_COUNT}`);
+  const activeIds = new Set(activeRuns.map((run) => run.run_id));
+  const otherRuns = previous.runs.filter((run) => !activeIds.has(run.run_id));
+  if (next_cursor || !otherRuns.every(hasEnded)) return null;
+  return { ...previous, runs: [...otherRuns, ...activeRuns] };
+}
+
+async function listRuns() {
+  const listedAtMs = Date.now();
+  const { run_count, state_counts: stateCounts } = await fetchJson("v1/runs?brief=1&limit=1");
+  const { running = 0, queued = 0, held = 0 } = stateCounts;
+  if (run_count <= MAX_RUN_COUNT && running + queued + held <= MAX_ACTIVE_RUN_COUNT) {
+    return { runs: (await fetchJson("v1/runs")).runs, listedAtMs };
   }
-  return { runs: (await fetchJson("v1/runs")).runs, fullyListedAtMs: Date.now() };
+  const pages =
+    await Promise.all(PARTIAL_LIST_QUERIES.map((query) => fetchJson(`v1/runs?${query}`)));
+  const runsById = new Map(pages.flatMap((page) => page.runs).map((run) => [run.run_id, run]));
+  const runs = [...runsById.values()]
+    .sort((left, right) => left.submitted_at_ms - right.submitted_at_ms);
+  return { runs, listedAtMs, stateCounts };
+}
+
+// Returns {runs, ensembles, listedAtMs}, and `stateCounts` of all runs if `runs` is only a part.
+// `previous` is the last such result, or null.
+export async function loadRunList(previous) {
+  const ageMs = previous ? Date.now() - previous.listedAtMs : Infinity;
+  if (previous?.stateCounts && ageMs < PARTIAL_LISTING_INTERVAL_MS) return previous;
+  const isRecent = !previous?.stateCounts && ageMs < getFullListingIntervalMs(previous?.runs ?? []);
+  const list = (isRecent && await refreshActiveRuns(previous)) || await listRuns();
+  const hasEnsembles = list.stateCounts || list.runs.some((run) => run.ensemble);
+  return { ...list, ensembles: hasEnsembles ? (await fetchJson("v1/ensembles")).ensembles : [] };
 }

@@ -21,21 +21,28 @@ function createTile(label, value, note, isAlert = false) {
   );
 }
 
-function createRunTile(runs) {
-  const countState = (state) => runs.filter((run) => run.state === state).length;
+function createRunTile(runs, stateCounts) {
+  const countState = (state) =>
+    stateCounts?.[state] ?? runs.filter((run) => run.state === state).length;
+  const activeCount = computeSum(["running", "queued", "held"], (state) =>
+    (stateCounts ? stateCounts[state] : countState(state)));
   const faults = ["failed", "unavailable"].filter((state) => countState(state) > 0);
   const note = ["complete", ...faults].map((state) => `${countState(state)} ${state}`).join(", ");
-  return createTile("Active runs", `${runs.filter(isActive).length}`, note, faults.length > 0);
+  return createTile("Active runs", `${activeCount}`, note, faults.length > 0);
 }
 
-function createFinishTile(runs) {
+function createFinishTile(allRuns, stateCounts) {
+  const runs = allRuns.filter((run) => !run.held);
   const findLatest = (key) => runs.reduce((latest, run) => Math.max(latest, run[key] ?? 0), 0);
   const expectedMs = findLatest("expected_finish_at_ms");
   const blockedCount = runs.filter((run) => run.stall_cause || run.state === "unavailable").length;
   if (blockedCount > 0) {
     return createTile("Expected finish", "unknown", `${blockedCount} stalled or unavailable`, true);
   }
-  const unknownCount = runs.filter((run) => isActive(run) && !run.expected_finish_at_ms).length;
+  const unlistedCount =
+    Math.max(0, (stateCounts?.queued ?? 0) - runs.filter((run) => run.state === "queued").length);
+  const unknownCount =
+    unlistedCount + runs.filter((run) => isActive(run) && !run.expected_finish_at_ms).length;
   if (expectedMs > 0 && unknownCount > 0) {
     const note = `${unknownCount} without a forecast`;
     return createTile("Expected finish", `after ${formatTime(expectedMs)}`, note);
@@ -94,12 +101,13 @@ function createNodeTiles(nodes) {
   ];
 }
 
-// `runs` or `nodes` is null until it has loaded. Each node has its `condition`.
-export function renderSummary(runs, nodes) {
+// `runs` or `nodes` is null until it has loaded. Each node has its `condition`. `stateCounts` is that
+// of loadRunList.
+export function renderSummary(runs, nodes, stateCounts) {
   const createPlaceholder = (label) => [createTile(label, MISSING_VALUE, "not loaded")];
   const runTileFactories = [createRunTile, createFinishTile, createSliceTile, createWorkTile];
   updateChildren(getElement("run-summary"),
-    runs ? runTileFactories.map((create) => create(runs)) : createPlaceholder("Runs"));
+    runs ? runTileFactories.map((create) => create(runs, stateCounts)) : createPlaceholder("Runs"));
   updateChildren(getElement("node-summary"),
     nodes ? createNodeTiles(nodes) : createPlaceholder("Nodes"));
 }

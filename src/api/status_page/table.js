@@ -8,18 +8,25 @@ function compareValues(left, right) {
   return typeof left === "string" ? compareText(left, right) : (left > right) - (left < right);
 }
 
-// A term that equals a value selects exactly that value, so that "node-7" excludes "node-70".
-// Otherwise "field:text" matches the start of a word, and any other term may occur anywhere, as may
-// the text of "name:text".
+function padWords(text) {
+  return ` ${text.replace(/[^\p{L}\p{N}]+/gu, " ")} `;
+}
+
+// A term that equals some value matches only whole words, so that "node-7" excludes "node-70", and
+// "night" includes "night-2". Any other term may occur anywhere, but must start a word in a field
+// other than the name that "field:" chooses.
 function createTermPredicate(term, allFields) {
-  const [, key, text] = term.match(/^(\w+):(.*)$/) ?? [];
-  if (key === "name") return (fields) => fields.name.includes(text);
-  const hasKey = Object.hasOwn(allFields[0] ?? {}, key);
-  const hasExactValue = (fields) =>
-    (hasKey ? fields[key] === text : Object.values(fields).includes(term));
-  if (allFields.some(hasExactValue)) return hasExactValue;
-  if (hasKey) return (fields) => ` ${fields[key]}`.includes(` ${text}`);
-  return (fields) => Object.values(fields).some((value) => value.includes(term));
+  const [, prefix, suffix] = term.match(/^(\w+):(.*)$/) ?? [];
+  const key = Object.hasOwn(allFields[0] ?? {}, prefix) ? prefix : null;
+  const text = key ? suffix : term;
+  const listValues = (fields) => (key ? [fields[key]] : Object.values(fields));
+  let isMatch = (value) => value.includes(text);
+  if (text && allFields.some((fields) => listValues(fields).includes(text))) {
+    isMatch = (value) => value.includes(text) && padWords(value).includes(padWords(text));
+  } else if (key && key !== "name") {
+    isMatch = (value) => ` ${value}`.includes(` ${text}`);
+  }
+  return (fields) => listValues(fields).some(isMatch);
 }
 
 function filterItems(items, filter, getSearchFields) {

@@ -1,6 +1,6 @@
 // Everything about the nodes and runs that needs an operator's attention.
 
-import { isActive } from "./api.js";
+import { getSlackMs, isActive } from "./api.js";
 import { createRunLink, joinNodes } from "./dom.js";
 import { compareText, formatDuration, formatQuantity, getRunLabel } from "./format.js";
 import { acceptsWork, isDiskFull, isStorageNode } from "./node_conditions.js";
@@ -12,20 +12,29 @@ const OVERDUE_FACTOR = 8;
 const MAX_LABEL_COUNTS = { node: 16, run: 5 };
 const PRIORITIES = ["low", "normal", "urgent"];
 
-// The last time at which `run` saved a slice or had to leave the slots to a higher priority.
-function getWaitStartMs(run, runs) {
-  const getRank = ({ priority }) => PRIORITIES.indexOf(priority ?? "normal");
-  const getEndMs = (other) =>
-    other.state === "running" && !other.stall_cause ? Date.now() : other.finished_at_ms ?? 0;
-  return runs.filter((other) => getRank(other) > getRank(run))
-    .reduce((timeMs, other) => Math.max(timeMs, getEndMs(other)), run.last_saved_at_ms);
+const getRank = ({ priority }) => PRIORITIES.indexOf(priority ?? "normal");
+const isComputing = (run) => run.state === "running" && !run.stall_cause;
+
+function getOverdueDurationMs(run) {
+  const meanSliceMs = (run.last_saved_at_ms - run.submitted_at_ms) / run.accepted_count;
+  return Math.max(MIN_OVERDUE_DURATION_MS, OVERDUE_FACTOR * meanSliceMs);
 }
 
-function isOverdue(run, runs) {
-  if (!isActive(run) || run.stall_cause || !run.last_saved_at_ms) return false;
-  const meanSliceMs = (run.last_saved_at_ms - run.submitted_at_ms) / run.accepted_count;
-  const limitMs = Math.max(MIN_OVERDUE_DURATION_MS, OVERDUE_FACTOR * meanSliceMs);
-  return Date.now() - getWaitStartMs(run, runs) > limitMs;
+// The last time at which `run` had a claim to the slots that runs of priority `rank` wait for.
+function getLastClaimMs(run, rank) {
+  if (getRank(run) < rank) return 0;
+  if (!isComputing(run)) return run.finished_at_ms ?? 0;
+  const isOnPace = Date.now() - run.last_saved_at_ms <= getOverdueDurationMs(run);
+  return getRank(run) > rank || isOnPace ? Date.now() : 0;
+}
+
+// Returns the predicate. A run that waits its turn behind others that advance is not overdue.
+function createOverdueCheck(runs) {
+  const claimTimesMs = PRIORITIES.map((_, rank) =>
+    runs.reduce((timeMs, run) => Math.max(timeMs, getLastClaimMs(run, rank)), 0));
+  return (run) => isComputing(run) &&
+    Date.now() - Math.max(run.last_saved_at_ms, claimTimesMs[getRank(run)]) >
+      getOverdueDurationMs(run);
 }
 
 // Returns one warning per distinct result of `getCause`, which is falsy for a healthy item.
@@ -62,10 +71,12 @@ function listNodeWarnings(nodes) {
 
 function listRunWarnings(runs) {
   const overdueCause = `No slice saved for over ${formatDuration(MIN_OVERDUE_DURATION_MS)}`;
+  const isOverdue = createOverdueCheck(runs);
   return [
     (run) => run.stall_cause && `Stalled: ${run.stall_cause}`,
     (run) => run.state === "unavailable" && "No majority of the record's holders answers",
-    (run) => isOverdue(run, runs) && overdueCause,
+    (run) => isOverdue(run) && overdueCause,
+    (run) => isActive(run) && getSlackMs(run) < 0 && "Expected to miss its deadline",
     (run) => run.delivery?.error &&
       `Delivery to the store ${run.delivery.deliver_to.split("/")[0]} fails`,
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",

@@ -1,10 +1,10 @@
 #include "cli/client/run_selector.h"
 
 #include <fmt/ranges.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <climits>
 #include <set>
 
 namespace parareal::cli {
@@ -16,6 +16,38 @@ constexpr size_t kRunIdLength = 16;
 // A mistyped operand of `delete` must rarely name a run.
 constexpr size_t kMinPrefixLength = 4;
 constexpr size_t kMaxNamedRunCount = 5;
+constexpr size_t kPageSize = 1000;
+
+// Appends the matching runs in the order of submission.
+Result<void> append_runs(ClusterClient& client, const std::string& query,
+                         std::optional<int> newest_count, json& runs) {
+  const size_t first_index = runs.size();
+  size_t remaining_count = newest_count.value_or(INT_MAX);
+  std::string cursor;
+  do {
+    Result<json> page = client.call(
+        "GET", fmt::format("/v1/runs?{}&order={}&limit={}&cursor={}", query,
+                           newest_count ? "newest" : "oldest", std::min(remaining_count, kPageSize),
+                           escape_url_component(cursor)));
+    RETURN_IF_ERROR(page);
+    remaining_count -= std::min(remaining_count, page->at("runs").size());
+    for (json& run : page->at("runs")) runs.push_back(std::move(run));
+    cursor = page->value("next_cursor", "");
+  } while (!cursor.empty() && remaining_count > 0);
+  if (newest_count) std::reverse(runs.begin() + first_index, runs.end());
+  return {};
+}
+
+// A command must not change an earlier study that has the same name.
+Result<void> check_single_ensemble(const json& runs, const std::string& key) {
+  std::set<std::string> ids;
+  for (const json& run : runs) ids.insert(run.at("ensemble").at("ensemble_id").get<std::string>());
+  if (ids.size() <= 1) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} ensembles have the name {:?}; expected one of their IDs, as `parareal list "
+                    "--ensembles` prints them",
+                    ids.size(), key);
+}
 
 }  // namespace
 
@@ -29,13 +61,11 @@ Result<std::string> resolve_run_id(ClusterClient& client, const std::string& pre
                       prefix, kRunIdLength, kMinPrefixLength);
   }
   if (digits.size() == kRunIdLength) return digits;
-  const Result<json> list = client.call("GET", "/v1/runs");
+  const Result<json> list = client.call(
+      "GET", fmt::format("/v1/runs?brief=1&limit={}&id_prefix={}", kMaxNamedRunCount, digits));
   RETURN_IF_ERROR(list);
   std::vector<std::string> run_ids;
-  for (const json& run : list->at("runs")) {
-    const std::string run_id = run.at("run_id");
-    if (run_id.starts_with(digits) && run_ids.size() < kMaxNamedRunCount) run_ids.push_back(run_id);
-  }
+  for (const json& run : list->at("runs")) run_ids.push_back(run.at("run_id"));
   if (run_ids.size() == 1) return run_ids.front();
   if (run_ids.empty())
     return make_error(ErrorCode::kNotFound, "no run's ID begins with {}", digits);
@@ -55,16 +85,15 @@ void RunSelector::add_options(Command& command) {
                          "Only members of the ensemble with this name or ID");
 }
 
-bool RunSelector::matches_filter(const json& run) const {
-  const json ensemble = run.value("ensemble", json::object());
-  const auto has_state = [&](const std::string& state) {
-    return ("," + *states_ + ",").find("," + state + ",") != std::string::npos;
-  };
-  return (!name_glob_ || fnmatch(name_glob_->c_str(), run.value("name", "").c_str(), 0) == 0) &&
-         (!owner_ || run.value("owner", "") == *owner_) &&
-         (!states_ || has_state(run.at("state")) || (run.contains("held") && has_state("held"))) &&
-         (!ensemble_ || (!ensemble.empty() && (ensemble.at("ensemble_id") == *ensemble_ ||
-                                               ensemble.at("name") == *ensemble_)));
+std::string RunSelector::format_query() const {
+  std::string query;
+  for (const auto& [key, value] : {std::pair{"name", &name_glob_},
+                                   {"owner", &owner_},
+                                   {"state", &states_},
+                                   {"ensemble", &ensemble_}}) {
+    if (*value) query += fmt::format("&{}={}", key, escape_url_component(**value));
+  }
+  return query;
 }
 
 Result<std::vector<std::string>> RunSelector::resolve_ids(ClusterClient& client) const {
@@ -77,17 +106,16 @@ Result<std::vector<std::string>> RunSelector::resolve_ids(ClusterClient& client)
   return run_ids;
 }
 
-Result<json> RunSelector::list_runs(ClusterClient& client) const {
+Result<json> RunSelector::list_runs(ClusterClient& client, const ListOptions& options) const {
   const Result<std::vector<std::string>> run_ids = resolve_ids(client);
   RETURN_IF_ERROR(run_ids);
-  Result<json> list = client.call("GET", "/v1/runs");
-  RETURN_IF_ERROR(list);
-  std::erase_if(list->at("runs").get_ref<json::array_t&>(), [&](const json& run) {
-    return !matches_filter(run) ||
-           (!run_ids->empty() &&
-            std::ranges::count(*run_ids, run.at("run_id").get<std::string>()) == 0);
-  });
-  return list;
+  const std::string query = fmt::format("brief={:d}{}", options.is_brief, format_query());
+  json runs = json::array();
+  if (run_ids->empty()) RETURN_IF_ERROR(append_runs(client, query, options.newest_count, runs));
+  for (const std::string& run_id : *run_ids)
+    RETURN_IF_ERROR(
+        append_runs(client, query + "&id_prefix=" + run_id, options.newest_count, runs));
+  return runs;
 }
 
 Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& client,
@@ -97,14 +125,20 @@ Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& clie
                       "no run is selected; expected RUN, --name, --owner, --state or --ensemble");
   }
   if (!has_filter()) return resolve_ids(client);
-  const Result<json> list = list_runs(client);
-  RETURN_IF_ERROR(list);
+  Result<json> runs = list_runs(client, {.is_brief = true, .newest_count = {}});
+  RETURN_IF_ERROR(runs);
+  if (ensemble_) RETURN_IF_ERROR(check_single_ensemble(*runs, *ensemble_));
+  if (ensemble_) {
+    std::ranges::stable_sort(runs->get_ref<json::array_t&>(), {}, [](const json& run) {
+      return run.at("ensemble").at("member_index").get<int>();
+    });
+  }
   std::set<std::string> retried_ids;
-  for (const json& run : list->at("runs")) {
+  for (const json& run : *runs) {
     if (omits_retried_runs) retried_ids.insert(run.value("retried_run_id", ""));
   }
   std::vector<std::string> run_ids;
-  for (const json& run : list->at("runs")) {
+  for (const json& run : *runs) {
     if (!retried_ids.contains(run.at("run_id"))) run_ids.push_back(run.at("run_id"));
   }
   if (run_ids.empty()) return make_error(ErrorCode::kNotFound, "no run matches the selection");

@@ -18,18 +18,24 @@ class RunSelector {
 
   bool is_empty() const { return id_prefixes_.empty() && !has_filter(); }
 
-  // The answer of GET /v1/runs for the selected runs. An empty selector selects all. Fails if a
-  // prefix matches no run or several.
-  Result<nlohmann::json> list_runs(ClusterClient& client) const;
+  struct ListOptions {
+    bool is_brief = false;  // As in GET /v1/runs.
+    std::optional<int> newest_count;
+  };
 
-  // The IDs in the order of the operands, or else of submission. Fails if the selector is empty or
-  // selects no run. With `omits_retried_runs`, options select no run whose retry they select too.
+  // The statuses of the selected runs, oldest first. An empty selector selects all. Fails if a
+  // prefix matches no run or several.
+  Result<nlohmann::json> list_runs(ClusterClient& client, const ListOptions& options) const;
+
+  // The IDs in the order of the members, of the operands, or else of submission. Fails if the
+  // selector is empty or selects no run. With `omits_retried_runs`, options select no run whose
+  // retry they select too.
   Result<std::vector<std::string>> select_run_ids(ClusterClient& client,
                                                   bool omits_retried_runs = false) const;
 
  private:
   bool has_filter() const { return name_glob_ || owner_ || states_ || ensemble_; }
-  bool matches_filter(const nlohmann::json& run) const;
+  std::string format_query() const;
   Result<std::vector<std::string>> resolve_ids(ClusterClient& client) const;
 
   std::vector<std::string> id_prefixes_;

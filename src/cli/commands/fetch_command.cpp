@@ -1,6 +1,6 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
-#include "cli/results/fetch.h"
+#include "cli/results/ensemble_fetch.h"
 #include "cli/support/console.h"
 #include "job/slice_selector.h"
 
@@ -10,13 +10,16 @@ namespace {
 struct FetchCommand {
   Connection connection;
   std::string run_id;
+  std::string ensemble;
   std::string slice;
   ReadOptions read_options;
   OutputOptions output_options;
   ChainOptions chain_options;
 
   void add_options(Command& command) {
-    command.add_required("RUN", run_id, "Run ID, or a unique prefix of it");
+    command.add_option("RUN", run_id, "Run ID, or a unique prefix of it")
+        .add_option("--ensemble", ensemble,
+                    "Instead of RUN: all members of the ensemble with this name or ID");
     output_options.add_options(command);
     command.add_option("--slice", slice,
                        "For --restart: the index of a saved slice, or \"last\", of any run");
@@ -42,8 +45,21 @@ struct FetchCommand {
     return reader.get_result();
   }
 
+  Result<ExitCode> fetch_members() {
+    const Result<ClusterClient*> client = connection.get_client();
+    RETURN_IF_ERROR(client);
+    const Result<nlohmann::json> summary =
+        fetch_ensemble(**client, ensemble, {read_options, output_options, chain_options});
+    RETURN_IF_ERROR(summary);
+    print_result(*summary, format_ensemble_summary(*summary));
+    return ExitCode::kSuccess;
+  }
+
   Result<ExitCode> execute() {
+    if (run_id.empty() == ensemble.empty())
+      return make_error(ErrorCode::kInvalidArgument, "expected either RUN or --ensemble");
     RETURN_IF_ERROR(parse_slice_option());
+    if (!ensemble.empty()) return fetch_members();
     RETURN_IF_ERROR(output_options.require_destination());
     const Result<RemoteRun> run = connection.find_run(run_id);
     RETURN_IF_ERROR(run);
@@ -58,7 +74,7 @@ struct FetchCommand {
 }  // namespace
 
 void add_fetch_command(Command& parent) {
-  parent.add_command<FetchCommand>("fetch", "Download a run's result");
+  parent.add_command<FetchCommand>("fetch", "Download the result of a run or an ensemble");
 }
 
 }  // namespace parareal::cli

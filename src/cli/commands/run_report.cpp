@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "cli/support/console.h"
@@ -20,6 +21,8 @@ constexpr double kRefreshIntervalPerRunS = 0.05;
 constexpr double kMaxRefreshIntervalS = 20;
 constexpr double kMaxRetryTimeoutPerRunS = 5;  // While other runs await their turn.
 constexpr double kHandlerRetryDelayS = 10;
+// With more pending runs, one brief list replaces the polls of those that are still queued.
+constexpr int kMaxPolledRunCount = 64;
 
 bool is_unavailable_error(const Result<void>& result) {
   return !result && result.error().code == ErrorCode::kUnavailable;
@@ -88,6 +91,14 @@ struct Outage {
   bool has_retried_download = false;
 };
 
+// Empty after an error, which the runs' own polls then handle.
+std::set<std::string> list_queued_run_ids(ClusterClient& client) {
+  std::set<std::string> run_ids;
+  const Result<json> list = client.call("GET", "/v1/runs?brief=1&state=queued");
+  for (const json& run : list ? list->at("runs") : json::array()) run_ids.insert(run.at("run_id"));
+  return run_ids;
+}
+
 // Returns when a run that answers has ended, or after the refresh interval.
 Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
   const auto is_running = [](const AwaitedRun& run) {
@@ -123,9 +134,13 @@ Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vecto
     bool has_answer = false;
     std::string last_message;
     std::vector<Progress> bars;
+    const std::set<std::string> queued_ids =
+        pending_count > kMaxPolledRunCount ? list_queued_run_ids(client) : std::set<std::string>();
     for (size_t index = 0; index < runs.size(); ++index) {
       AwaitedRun& run = runs[index];
-      if (run.needs_poll()) {
+      if (!run.status.is_null() && !run.is_unavailable && queued_ids.contains(run.run.get_id())) {
+        has_answer = true;
+      } else if (run.needs_poll()) {
         // A retry of the handler that fails locally says nothing about the cluster.
         const bool was_pending = run.is_pending();
         const int64_t success_count = client.get_success_count();

@@ -114,7 +114,8 @@ Result<void> CommandOutput::write_slice(const SelectedSlice& slice,
         normalize_path(options_.restart_path).filename(), description, state, nullptr));
   }
   const std::lock_guard lock(mutex_);
-  progress_->update("slices", ++written_count_, std::ssize(selection_));
+  ++written_count_;
+  if (options_.shows_progress) progress_->update("slices", written_count_, std::ssize(selection_));
   if (has_last_state)
     summary_.update({{"step_index", slice.end_step_index}, {"sha256", description.at("sha256")}});
   return {};

@@ -155,7 +155,8 @@ Result<void> ResultOutput::append(const PreparedState& state) {
   if (const auto file = netcdf_files_.find(ResultSeries::kStates); file != netcdf_files_.end()) {
     RETURN_IF_ERROR(file->second.writer->append_record(state.netcdf_record));
   }
-  progress_->update("states", ++appended_count_, state_count_);
+  ++appended_count_;
+  if (options_.shows_progress) progress_->update("states", appended_count_, state_count_);
   last_slice_index_ = state.slice_index;
   summary_["step_index"] = state.step_index;
   summary_["sha256"] = format_hex(state.digest);
@@ -179,7 +180,7 @@ Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostic
     const SeriesFile& file = entry->second;
     RETURN_IF_ERROR(file.writer->append_record(file.prepare_record(std::move(record))));
   }
-  progress_->update("slices", ++assembled_count_, slice_count_);
+  if (options_.shows_progress) progress_->update("slices", ++assembled_count_, slice_count_);
   return {};
 }
 

@@ -25,6 +25,7 @@ struct OutputOptions {
   StepSelection steps;
   NetcdfSelection netcdf_selection{};
   std::string restart_path{};  // Gets the last selected state.
+  bool shows_progress = true;
 
   // Adds --raw, --output, --restart, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);

@@ -1,4 +1,4 @@
-// Read access to a NetCDF file. Thread-safe while no thread writes one.
+// Read access to a NetCDF file. Thread-safe.
 #pragma once
 
 #include <array>

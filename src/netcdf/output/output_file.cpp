@@ -10,6 +10,8 @@
 #include <cstdio>
 #include <tuple>
 
+#include "netcdf_library/library_lock.h"
+
 namespace parareal::netcdf {
 
 // After a failed close, as on a full disk, the exit handler of HDF5 1.10 closes the file again and
@@ -21,6 +23,7 @@ static_assert(kGlobalAttributes == NC_GLOBAL && kUnlimitedLength == NC_UNLIMITED
 template <typename Call>
 void OutputFile::call_library(std::string_view subject, Call call) {
   if (!status_) return;
+  const auto lock = lock_netcdf_library();
   errno = 0;
   const int status = call();
   if (status == NC_NOERR) return;
@@ -72,10 +75,15 @@ OutputFile::~OutputFile() {
   if (unlink(temporary_path_.c_str()) != 0 && errno == ENOENT && file_id_ == -1) return;
   if (file_id_ != -1) {
     std::ignore = ftruncate(descriptor_.get(), 0);  // nc_close needs space for the metadata.
+    const auto lock = lock_netcdf_library();
     nc_close(file_id_);
   }
   // Frees the blocks even if the library or a child process still has the file open.
   std::ignore = ftruncate(descriptor_.get(), 0);
+}
+
+void OutputFile::call_with_file_id(std::string_view subject, const std::function<int(int)>& call) {
+  call_library(subject, [&] { return call(file_id_); });
 }
 
 int OutputFile::define_dimension(const std::string& name, size_t length) {

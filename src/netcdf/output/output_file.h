@@ -44,6 +44,9 @@ class OutputFile final : public ArrayFile {
   Result<void> close_file() override;
   Result<void> commit() override;
 
+  // Makes a call of the library that ArrayFile has no function for. `call` returns its status.
+  void call_with_file_id(std::string_view subject, const std::function<int(int file_id)>& call);
+
  private:
   template <typename Call>
   void call_library(std::string_view subject, Call call);

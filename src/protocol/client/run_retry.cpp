@@ -141,7 +141,14 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     request.mutable_submit()->set_has_default_cpu_class(true);
     request.mutable_submit()->set_thinned_slice_count(thinned_slice_count_);
     *request.mutable_submit()->mutable_job() = job_;
-    send_request_(request, handler_);
+    send_request_(request, std::bind_front(&RunRetry::handle_submission, shared_from_this()));
+  }
+
+  void handle_submission(pb::ClientResponse response) {
+    // A concurrent attempt may have read the source before an update, or with fewer saved slices.
+    if (has_error(response, ErrorCode::kConflict) && !std::exchange(has_restarted_, true))
+      return start();
+    handler_(std::move(response));
   }
 
   const Membership& membership_;
@@ -151,6 +158,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   pb::Job job_;
   std::string failure_code_;
   int thinned_slice_count_ = 0;
+  bool has_restarted_ = false;
   std::string awaited_run_id_;  // The latest of the predecessor and its retries.
 };
 

@@ -13,7 +13,7 @@ constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
 // A node with an old roster may know only members behind slow links. Their late replies name the
 // members that can relay.
-constexpr Intervals kLatePullReplyTimeout{15};
+constexpr Intervals kLatePullReplyTimeout{30};
 // Bounds the connections that a sole member opens in one tick.
 constexpr int kFormerMemberPullCount = 8;
 // Few joins then make every node rewrite its list.

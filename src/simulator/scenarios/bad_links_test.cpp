@@ -215,5 +215,21 @@ TEST(BadLinksTest, KilledAndPausedNodesLeaveNoBlame) {
   }
 }
 
+TEST(BadLinksRosterTest, RestartedNodeLearnsTheRosterFromLateReplies) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_node(2).crash(CrashKind::kPowerLoss);
+  SimulatedNode& new_node = cluster.add_node();
+  scenario.get_loop().run_for(30s);
+  new_node.crash(CrashKind::kPowerLoss);
+  for (const int index : {0, 1}) break_link(cluster, index, 2, LinkDefect::kHighLatency);
+  scenario.get_loop().run_for(30s);
+  scenario.get_node(2).start();
+  scenario.get_loop().run_for(60s);
+  const pb::ClientResponse response =
+      cluster.execute_request(scenario.get_node(2), make_cluster_request());
+  EXPECT_EQ(response.cluster().members_size(), 4);
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -1,0 +1,236 @@
+#include "cli/results/ensemble_fetch.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cli/results/zarr_directory.h"
+#include "cli/support/parallel.h"
+#include "cli/support/temporary_paths.h"
+#include "common/file.h"
+#include "job/json_reader.h"
+#include "netcdf/output/ensemble_file.h"
+
+namespace parareal::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using netcdf::MemberResult;
+using nlohmann::json;
+
+// The members' own files, beside the result.
+class MemberDirectory {
+ public:
+  explicit MemberDirectory(const fs::path& output_path)
+      : path_(add_temporary_suffix(fs::weakly_canonical(fs::absolute(output_path)))) {
+    register_temporary_path(path_);
+  }
+  MemberDirectory(const MemberDirectory&) = delete;
+  ~MemberDirectory() {
+    std::error_code error;
+    fs::remove_all(path_, error);
+  }
+
+  Result<void> create_directory() const {
+    if (std::error_code error; !fs::create_directory(path_, error))
+      return make_error(ErrorCode::kIo, "cannot create {}: {}", path_.string(), error.message());
+    return {};
+  }
+  fs::path get_member_path(int index) const { return path_ / fmt::format("member_{}.nc", index); }
+
+ private:
+  fs::path path_;
+};
+
+bool has_saved_slice(const json& status) { return status.value("accepted_count", 0) > 0; }
+
+Result<void> check_completeness(const json& ensemble) {
+  if (ensemble.at("state") == "complete") return {};
+  const std::string state = ensemble.at("state");
+  const ErrorCode code = state == "unavailable"  ? ErrorCode::kUnavailable
+                         : is_final_state(state) ? ErrorCode::kModelFailure
+                                                 : ErrorCode::kConflict;
+  return make_error(code,
+                    "the ensemble {} has {}; wait for its members or retry them, or use --partial",
+                    ensemble.at("name").get<std::string>(), format_state_counts(ensemble));
+}
+
+Result<std::unique_ptr<netcdf::OutputFile>> join_members(const std::vector<MemberResult>& members,
+                                                         const json& summary,
+                                                         const fs::path& path) {
+  auto file = std::make_unique<netcdf::OutputFile>(path, register_temporary_path);
+  RETURN_IF_ERROR(write_ensemble_file(members, *file));
+  const bool is_partial = summary.at("partial");
+  const std::string name = summary.at("name");
+  file->set_text_attributes(kGlobalAttributes,
+                            {{"title", is_partial ? "PARTIAL RESULT: " + name : name},
+                             {"result_status", is_partial ? "partial" : "complete"},
+                             {"ensemble_id", summary.at("ensemble_id")}});
+  RETURN_IF_ERROR(file->close_file());
+  return file;
+}
+
+// The members' files beside their first ones. Empty if they have one series.
+Result<std::vector<MemberResult>> find_second_series(std::vector<MemberResult> members) {
+  size_t missing_count = 0;
+  size_t present_count = 0;
+  for (MemberResult& member : members) {
+    if (member.path.empty()) continue;
+    member.path = get_second_path(member.path);
+    ++(fs::exists(member.path) ? present_count : missing_count);
+  }
+  if (present_count == 0) return std::vector<MemberResult>();
+  if (missing_count == 0) return members;
+  return make_error(ErrorCode::kConflict,
+                    "only {} members have both means and snapshots; use --series", present_count);
+}
+
+using MemberPathGetter = std::function<fs::path(int member_index)>;
+
+// Fetches each member that has a saved slice, and sets the summary's error_bound.
+Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const FetchOptions& options,
+                                                const MemberPathGetter& get_path, int thread_count,
+                                                json& summary) {
+  std::vector<MemberResult> members(summary.at("member_count").get<size_t>(),
+                                    {.path = {}, .coordinates = {{"member_state", "missing"}}});
+  const json& statuses = summary.at("members");
+  const int64_t saved_member_count = std::ranges::count_if(statuses, has_saved_slice);
+  std::mutex mutex;
+  ProgressBars progress;
+  int fetched_count = 0;
+  double error_bound = 0;
+  const auto fetch_member = [&](int status_index) -> Result<void> {
+    const json& status = statuses[status_index];
+    const int index = status.at("ensemble").at("member_index");
+    MemberResult& member = members.at(index);
+    member.coordinates = status["ensemble"].value("settings", json::object());
+    member.coordinates.update(
+        {{"run_id", status.at("run_id")}, {"member_state", status.at("state")}});
+    if (!has_saved_slice(status)) return {};
+    member.path = get_path(index);
+    OutputOptions output_options = options.output;
+    output_options.netcdf_path = member.path;
+    output_options.shows_progress = false;
+    const Result<RemoteRun> run = RemoteRun::create(client, status.at("run_id"));
+    RETURN_IF_ERROR(run);
+    const Result<json> result = fetch_result(*run, options.read, output_options, options.chain);
+    if (!result)
+      return make_error(result.error().code, "member {}: {}", index, result.error().message);
+    const std::lock_guard lock(mutex);
+    error_bound = std::max(error_bound, result->value("error_bound", 0.0));
+    progress.update("members", ++fetched_count, saved_member_count);
+    return {};
+  };
+  RETURN_IF_ERROR(run_in_parallel(static_cast<int>(statuses.size()), thread_count, fetch_member));
+  summary["error_bound"] = error_bound;
+  return members;
+}
+
+// The fetch of a small member mostly waits for requests and for fsync. That of a large one, or of
+// regenerated states, uses several threads and much memory by itself.
+int choose_thread_count(const FetchOptions& options, int64_t state_size_bytes) {
+  constexpr int64_t kMaxConcurrentStateBytes = 16 << 20;
+  if (!options.output.steps.is_default() || options.read.parallelism) return 1;
+  return std::clamp<int64_t>(kMaxConcurrentStateBytes / std::max<int64_t>(state_size_bytes, 1), 1,
+                             8);
+}
+
+Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& options,
+                                int thread_count, json& summary) {
+  const fs::path path = options.output.netcdf_path;
+  if (std::error_code error; is_zarr_path(path) || fs::is_directory(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--output={} is invalid for an ensemble; expected the name of a NetCDF file",
+                      path.string());
+  }
+  const MemberDirectory directory(path);
+  RETURN_IF_ERROR(directory.create_directory());
+  const Result<std::vector<MemberResult>> members =
+      fetch_members(client, options, std::bind_front(&MemberDirectory::get_member_path, &directory),
+                    thread_count, summary);
+  RETURN_IF_ERROR(members);
+  const Result<std::vector<MemberResult>> snapshots = find_second_series(*members);
+  RETURN_IF_ERROR(snapshots);
+  const auto file = join_members(*members, summary, path);
+  RETURN_IF_ERROR(file);
+  if (!snapshots->empty()) {
+    const auto snapshot_file = join_members(*snapshots, summary, get_second_path(path));
+    RETURN_IF_ERROR(snapshot_file);
+    RETURN_IF_ERROR((*snapshot_file)->commit());
+    summary["snapshots"] = {{"output", get_second_path(path)}};
+  }
+  return (*file)->commit();
+}
+
+// A command model's result consists of its own files, which cannot be joined.
+Result<void> write_directories(ClusterClient& client, const FetchOptions& options, json& summary) {
+  const fs::path path = options.output.netcdf_path;
+  if (path.extension() == ".nc" || is_zarr_path(path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the results of a command model consist of its own files; expected --output "
+                      "DIRECTORY");
+  }
+  const fs::path description_path = path / "ensemble.json";
+  // It appears last, so an interrupted fetch is not taken for the whole ensemble.
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (!error) fs::remove(description_path, error);
+  if (error)
+    return make_error(ErrorCode::kIo, "cannot write to {}: {}", path.string(), error.message());
+  const auto get_path = [&](int index) { return path / fmt::format("member_{:03}", index); };
+  RETURN_IF_ERROR(fetch_members(client, options, get_path, /*thread_count=*/1, summary));
+  const std::string text = format_json(summary) + "\n";
+  RETURN_IF_ERROR(write_new_file(description_path, std::as_bytes(std::span(text))));
+  return sync_path(description_path);
+}
+
+}  // namespace
+
+Result<json> fetch_ensemble(ClusterClient& client, const std::string& key,
+                            const FetchOptions& options) {
+  if (options.output.netcdf_path.empty() || !options.output.raw_directory.empty() ||
+      !options.output.restart_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--ensemble requires --output, and excludes --raw and --restart");
+  }
+  Result<json> summary = client.call("GET", "/v1/ensembles/" + escape_url_component(key));
+  RETURN_IF_ERROR(summary);
+  if (!options.read.allows_partial) RETURN_IF_ERROR(check_completeness(*summary));
+  const json& members = summary->at("members");
+  const auto member = std::ranges::find_if(members, has_saved_slice);
+  if (member == members.end())
+    return make_error(ErrorCode::kConflict, "no member of the ensemble {} has a saved slice", key);
+  const Result<json> details =
+      client.call("GET", fmt::format("/v1/runs/{}?job=1", member->at("run_id").get<std::string>()));
+  RETURN_IF_ERROR(details);
+  summary->update(
+      {{"output", options.output.netcdf_path}, {"partial", summary->at("state") != "complete"}});
+  RETURN_IF_ERROR(
+      details->at("job").at("model").contains("command")
+          ? write_directories(client, options, *summary)
+          : write_netcdf_files(client, options,
+                               choose_thread_count(options, details->at("state_size_bytes")),
+                               *summary));
+  summary->erase("members");
+  return summary;
+}
+
+std::string format_state_counts(const json& ensemble) {
+  std::vector<std::string> counts;
+  for (const auto& [state, count] : ensemble.at("state_counts").items())
+    counts.push_back(fmt::format("{} {}", count.dump(), state));
+  return fmt::to_string(fmt::join(counts, ", "));
+}
+
+std::string format_ensemble_summary(const json& summary) {
+  std::string text =
+      fmt::format("{}{} members ({}), error bound {:.3g}, written to {}",
+                  summary.at("partial") ? "PARTIAL result: " : "",
+                  summary.at("member_count").dump(), format_state_counts(summary),
+                  summary.at("error_bound").get<double>(), summary.at("output").get<std::string>());
+  if (summary.contains("snapshots"))
+    text += " and " + summary["snapshots"].at("output").get<std::string>();
+  return text;
+}
+
+}  // namespace parareal::cli
