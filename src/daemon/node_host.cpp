@@ -5,11 +5,13 @@
 #include "daemon/model_output.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/core/timing.h"
+#include "protocol/placement/placement.h"
 
 namespace parareal {
 namespace {
 
 constexpr size_t kMaxTraceSpanCount = 8192;
+constexpr int64_t kMaxPreparedWorkerSizeBytes = int64_t{512} << 20;
 // A disk's speed does not depend on the heartbeat interval.
 constexpr std::chrono::seconds kDiskTimeout{30};
 constexpr int64_t kMinDiskTimeoutTickCount = 4;
@@ -224,7 +226,9 @@ void NodeHost::cancel_model_preparation(const pb::Problem& problem) {
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;
-  services_.worker_pool.prepare_worker(*job);
+  // The scheduler counts the memory of tasks alone.
+  if (get_required_memory_bytes(job->problem()) <= kMaxPreparedWorkerSizeBytes)
+    services_.worker_pool.prepare_worker(*job);
   services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }
 

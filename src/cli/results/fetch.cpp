@@ -2,6 +2,7 @@
 
 #include "cli/results/command_run.h"
 #include "cli/support/parallel.h"
+#include "common/large_blob.h"
 #include "protocol/slices/thinning.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
@@ -79,6 +80,29 @@ std::set<int64_t> list_released_steps(const RunChain& chain) {
   return steps;
 }
 
+bool can_stream_output(const SavedResult& result, const StepSelection& selection, int slice_index,
+                       const ResultOutput& output) {
+  const pb::Problem& problem = result.get_job().get_problem();
+  return output.has_only_raw_files() && is_large_blob(problem.state_size_bytes()) &&
+         result.has_output(slice_index) &&
+         selection.list_steps(problem, slice_index) ==
+             std::vector{get_end_step_index(problem, slice_index)};
+}
+
+Result<PreparedState> stream_output(const SavedResult& result, int slice_index, int slice_offset,
+                                    const ResultOutput& output) {
+  const SavedSlice& slice = result.get_slices()[slice_index];
+  const pb::Blob& blob = slice.certificate.output();
+  return output.prepare_file({slice_offset + slice_index,
+                              get_end_step_index(result.get_job().get_problem(), slice_index),
+                              {},
+                              blob.digest()},
+                             [&](const std::filesystem::path& path) {
+                               return result.get_run().download_blob_to_file(blob, path,
+                                                                             slice.holder_urls);
+                             });
+}
+
 Result<void> write_states(const SavedResult& result, const StepSelection& selection,
                           int slice_offset, int thread_count, ResultOutput& output) {
   const pb::Problem& problem = result.get_job().get_problem();
@@ -99,6 +123,12 @@ Result<void> write_states(const SavedResult& result, const StepSelection& select
     };
     StateReader reader(result);
     for (const int slice_index : slice_groups[index]) {
+      if (can_stream_output(result, selection, slice_index, output)) {
+        Result<PreparedState> state = stream_output(result, slice_index, slice_offset, output);
+        RETURN_IF_ERROR(state);
+        RETURN_IF_ERROR(emit(*std::move(state)));
+        continue;
+      }
       RETURN_IF_ERROR(reader.read_states(slice_index, selection.list_steps(problem, slice_index),
                                          prepare_and_emit));
     }

@@ -25,6 +25,10 @@ class RawDirectory {
 
   // Thread-safe. The file is fsynced.
   Result<void> write_file(const std::string& name, std::span<const double> values) const;
+  // For a caller that writes and fsyncs the file itself.
+  std::filesystem::path get_staged_path(const std::string& name) const {
+    return staging_path_ / name;
+  }
   // A `partial_label` that is not empty is stored as the file PARTIAL.
   Result<void> commit(const std::string& partial_label);
 
@@ -33,10 +37,6 @@ class RawDirectory {
       : path_(std::move(path)),
         staging_path_(std::move(staging_path)),
         is_single_step_(is_single_step) {}
-
-  std::filesystem::path get_staged_path(const std::string& name) const {
-    return staging_path_ / name;
-  }
 
   std::filesystem::path path_;
   std::filesystem::path staging_path_;

@@ -9,6 +9,7 @@
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/temporary_paths.h"
+#include "common/file.h"
 #include "common/limits.h"
 #include "scheme/problem/problem.h"
 
@@ -148,6 +149,15 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
         file->second.prepare_record(make_snapshot(record.step_index, std::move(record.values)));
   }
   return state;
+}
+
+Result<PreparedState> ResultOutput::prepare_file(StateRecord record,
+                                                 const FileWriter& write_file) const {
+  const fs::path path =
+      raw_directory_->get_staged_path(get_file_name(record.slice_index, record.step_index));
+  RETURN_IF_ERROR(write_file(path));
+  RETURN_IF_ERROR(sync_path(path));
+  return PreparedState{record.slice_index, record.step_index, std::move(record.digest), {}};
 }
 
 Result<void> ResultOutput::append(const PreparedState& state) {

@@ -80,6 +80,12 @@ class ResultOutput {
   // Each selected state is passed to `prepare`, on any thread and in any order, and then to
   // `append`, one at a time and in step order.
   Result<PreparedState> prepare(StateRecord record) const;
+  // As `prepare`, for `record` without its values. Requires has_only_raw_files.
+  using FileWriter = std::function<Result<void>(const std::filesystem::path&)>;
+  Result<PreparedState> prepare_file(StateRecord record, const FileWriter& write_file) const;
+  bool has_only_raw_files() const {
+    return raw_directory_ && !restart_file_ && !netcdf_files_.contains(ResultSeries::kStates);
+  }
   Result<void> append(const PreparedState& state);
   // Call it for every available slice in order, with no values for a slice that has none.
   Result<void> append_diagnostics(std::span<const double> diagnostics);

@@ -4,6 +4,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
+#include "common/large_blob.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/certificate/certificate_chain.h"
 #include "scheme/certificate/inherited_error.h"
@@ -22,7 +23,7 @@ namespace {
 
 struct SliceStates {
   const pb::Certificate* certificate;
-  // Each is absent if it is released.
+  // Each is absent if it is released, or was verified without keeping its values.
   std::optional<std::vector<double>> start_state;
   std::optional<std::vector<double>> output;
   std::vector<double> diagnostics;
@@ -75,14 +76,42 @@ Result<void> recompute_outputs(const SavedResult& result, int slice_index,
                     slice_index, certified_jump, jump);
 }
 
-Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
+// Otherwise the digests prove all that the values would.
+bool needs_values(const SavedResult& result, int slice_index, const VerificationOptions& options) {
+  const std::vector<SavedSlice>& slices = result.get_slices();
+  const auto has_jump = [&](int index) {
+    return index < std::ssize(slices) && slices[index].certificate.start_state().digest() !=
+                                             slices[index].certificate.predecessor_output_digest();
+  };
+  const pb::Certificate& certificate = slices[slice_index].certificate;
+  return !is_large_blob(certificate.output().size_bytes()) || options.recomputes_outputs ||
+         (options.compares_with_serial && certificate.error_bound() > 0) || has_jump(slice_index) ||
+         has_jump(slice_index + 1);
+}
+
+Result<void> verify_digests(const SavedResult& result, int slice_index) {
+  const SavedSlice& slice = result.get_slices()[slice_index];
+  const auto ignore_chunk = [](int64_t, std::span<const std::byte>) { return Result<void>(); };
+  // Any other start state is the output of the preceding slice.
+  if (result.has_start_state(slice_index) &&
+      (slice_index == 0 || !result.has_output(slice_index - 1)))
+    RETURN_IF_ERROR(result.get_run().stream_blob(slice.certificate.start_state(), ignore_chunk,
+                                                 slice.start_holder_urls));
+  if (!result.has_output(slice_index)) return {};
+  return result.get_run().stream_blob(slice.certificate.output(), ignore_chunk, slice.holder_urls);
+}
+
+Result<SliceStates> download_slice(const SavedResult& result, int slice_index,
+                                   const VerificationOptions& options) {
   SliceStates slice{&result.get_slices()[slice_index].certificate, {}, {}, {}};
-  if (result.has_start_state(slice_index)) {
+  const bool keeps_values = needs_values(result, slice_index, options);
+  if (!keeps_values) RETURN_IF_ERROR(verify_digests(result, slice_index));
+  if (keeps_values && result.has_start_state(slice_index)) {
     Result<std::vector<double>> start_state = result.download_start_state(slice_index);
     RETURN_IF_ERROR(start_state);
     slice.start_state = *std::move(start_state);
   }
-  if (result.has_output(slice_index)) {
+  if (keeps_values && result.has_output(slice_index)) {
     Result<std::vector<double>> output = result.download_output(slice_index);
     RETURN_IF_ERROR(output);
     slice.output = *std::move(output);
@@ -226,11 +255,12 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
   Result<std::vector<double>> initial_state = load_initial_state(result, options);
   RETURN_IF_ERROR(initial_state);
-  std::vector<double> serial_state = *std::move(initial_state);
-  CertificateChainChecker checker(problem, serial_state);
+  std::vector<double> serial_state;
+  if (options.compares_with_serial) serial_state = *initial_state;
+  CertificateChainChecker checker(problem, *std::move(initial_state));
 
   const auto produce = [&](int slice_index, const Pipeline::Sink& emit) -> Result<void> {
-    Result<SliceStates> slice = download_slice(result, slice_index);
+    Result<SliceStates> slice = download_slice(result, slice_index, options);
     RETURN_IF_ERROR(slice);
     if (options.recomputes_outputs && slice->start_state)
       RETURN_IF_ERROR(recompute_outputs(result, slice_index, *slice->start_state));
@@ -254,7 +284,8 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
       true_errors.push_back(is_measured ? nlohmann::json(*true_error) : nullptr);
       max_true_error = std::max(max_true_error, *true_error);
     }
-    if (!slice.output) report["released_slice_count"] = report.value("released_slice_count", 0) + 1;
+    if (!result.has_output(slice.certificate->slice_index()))
+      report["released_slice_count"] = report.value("released_slice_count", 0) + 1;
     progress.update("verified", slice.certificate->slice_index() + 1, slice_count);
     return {};
   };

@@ -47,8 +47,11 @@ Result<void> CertificateChainChecker::check_next(const pb::Certificate& certific
     return make_error(ErrorCode::kDataLoss, "slice_index={} has error_bound={} above tolerance={}",
                       slice_index_, error_bound, problem_.tolerance());
   }
-  predecessor_output_.clear();
-  if (output) predecessor_output_.assign(output->begin(), output->end());
+  if (output) {
+    predecessor_output_.assign(output->begin(), output->end());
+  } else {
+    predecessor_output_ = std::vector<double>();
+  }
   predecessor_digest_ = certificate.output().digest();
   predecessor_bound_ = error_bound;
   ++slice_index_;
