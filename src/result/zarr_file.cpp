@@ -244,6 +244,7 @@ class ZarrFile final : public ArrayFile {
                             const ValueReader& read_values) {
     const Variable& variable = variables_[variable_index];
     std::vector<size_t> shape;
+    shape.reserve(variable.dimensions.size());
     for (const int dimension : variable.dimensions)
       shape.push_back(std::max<size_t>(dimensions_[dimension].length, 1));
     std::vector<double> values(multiply_extents(variable.chunk_shape));

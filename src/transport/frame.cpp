@@ -82,7 +82,7 @@ std::string format_resume_offset(int64_t offset_bytes) {
 
 Result<int64_t> parse_resume_offset(std::string_view payload, int64_t blob_size_bytes) {
   const int64_t offset_bytes =
-      payload.size() == kResumeOffsetSizeBytes ? load_integer<int64_t>(payload.data()) : -1;
+      payload.size() == kResumeOffsetSizeBytes ? load_integer<int64_t>(&payload.front()) : -1;
   if (offset_bytes >= 0 && offset_bytes < blob_size_bytes) return offset_bytes;
   return make_error(ErrorCode::kInvalidArgument,
                     "a transfer resumes at offset_bytes={}; expected 0 <= offset_bytes < {}",

@@ -76,7 +76,9 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
     // The model refuses a job with kInvalidArgument. Its other failures may be faults of this node.
     const bool has_fault = !response && response.error().code == ErrorCode::kModelFailure;
     const QueryEnd end = worker->is_running() && !has_fault ? QueryEnd::kAnswer : failure;
+    // The submission would wait for several copies of a larger state, which the run stores anyway.
     if (response && response->has_model_description() && !has_proved_model(response->problem()) &&
+        response->problem().state_size_bytes() <= kMaxBlobSizeBytes &&
         find_initial_state(response->problem()) == nullptr)
       return add_initial_state(executor, *worker, path_prefix, *response, handle_response);
     worker->terminate();

@@ -39,7 +39,7 @@ def test_spelling_does_not_change_problem(client, tmp_path, content):
         ({"model": 3}, ["model", "3"]),
         ({"model": {"grid": [8, 8, 4], "viscosity": 1}}, ["viscosity"]),
         ({"model": {"grid": [8, 8, 4], "dt_s": 90000}}, ["dt_s", "90000"]),
-        ({"model": {"grid": [1000, 1000, 50]}}, ["grid", "1000"]),
+        ({"model": {"grid": [1000, 1000, 500]}}, ["grid", "1000"]),
         ({"model": {"name": "absent-model"}}, ["absent-model"]),
         ({"model": {"inputs": {"bathymetry": {"path": "a.nc", "variable": "b"}}}}, ["a.nc"]),
         ({"cost": {"mode": "idle"}}, ["cost.mode", "idle", "sleep"]),

@@ -3,13 +3,12 @@
 #include <cmath>
 #include <limits>
 
-#include "common/limits.h"
 #include "ocean_heat/basin/block_layout.h"
 
 namespace parareal::ocean_heat {
 namespace {
 
-constexpr int64_t kMaxCellCount = kMaxBlobSizeBytes / sizeof(double);
+constexpr int64_t kMaxCellCount = int64_t{1} << 27;  // A state of 1 GiB.
 constexpr int64_t kMaxAxisSize = 65536;
 
 // Neither getter has a valid default, so the service adds neither key to a job that omits it. Such

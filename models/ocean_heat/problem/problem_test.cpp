@@ -67,8 +67,8 @@ TEST(GeneratedProblemTest, LevelsFillTheDepth) {
 }
 
 TEST(GeneratedProblemTest, RefusesOversizedGrids) {
-  EXPECT_THAT(make_problem({.grid = {1000, 1000, 17}}).error().message,
-              HasSubstr("model.grid=[1000, 1000, 17] is too large"));
+  EXPECT_THAT(make_problem({.grid = {1000, 1000, 135}}).error().message,
+              HasSubstr("model.grid=[1000, 1000, 135] is too large"));
   EXPECT_THAT(make_problem({.grid = {1, 65536, 256}}).error().message, HasSubstr("with its halo"));
 }
 

@@ -130,7 +130,8 @@ int64_t get_required_memory_bytes(const pb::Problem& problem) {
   // A command's restart stays on disk.
   if (has_command_model(problem)) return problem.model_memory_bytes();
   constexpr int64_t kWorkerStateCount = 2;
-  const int64_t min_model_bytes = (has_proved_model(problem) ? 2 : 1) * problem.state_size_bytes();
+  // That of ocean-heat is measured; see journal/large-states.md.
+  const int64_t min_model_bytes = (has_proved_model(problem) ? 3 : 1) * problem.state_size_bytes();
   return kWorkerStateCount * problem.state_size_bytes() +
          (problem.model_memory_bytes() > 0 ? problem.model_memory_bytes() : min_model_bytes);
 }

@@ -299,7 +299,8 @@ void Slice::detect_stall() {
                                       : slice_index_ == run_->get_progress().saved_count();
   // A later slice's wait for its predecessor is no stall, but the time of its own tasks counts.
   if (std::exchange(supervised_log_size_, log_.get_size()) != log_.get_size() ||
-      computation_->has_advancing_gang() || !(is_blocking || computation_->has_tasks()) ||
+      computation_->has_advancing_gang() || (replicator_ && replicator_->has_advancing_copy()) ||
+      !(is_blocking || computation_->has_tasks()) ||
       run_->get_owner_name(slice_index_) != context_.runtime.get_name()) {
     supervisor_.record_progress();
   } else {

@@ -292,7 +292,11 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
   const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     change_call_.request();
-    if (reply && reply->copy_result().is_in_progress()) return;
+    if (reply && reply->copy_result().is_in_progress()) {
+      if (is_large_blob(get_blob(slice_, role).size_bytes()))
+        advanced_at_ = context_.runtime.get_time();
+      return;
+    }
     const bool is_stored = reply && reply->copy_result().is_stored();
     const bool lacks_space = reply && reply->copy_result().lacks_space();
     progress.failure_count += !is_stored && !lacks_space;

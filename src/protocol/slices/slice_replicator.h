@@ -76,6 +76,10 @@ class SliceReplicator {
   void set_failure_count(BlobRole role, size_t count) { progress_[role].failure_count = count; }
   // Whether a node has answered that it cannot get the blob.
   bool has_refusal(BlobRole role) { return progress_[role].has_refusal; }
+  // Whether a node has recently answered that its copy of a large blob is in progress.
+  bool has_advancing_copy() const {
+    return !context_.runtime.has_elapsed(advanced_at_, kCallTimeout);
+  }
   const pb::SavedSlice& get_slice() const { return slice_; }
 
  private:
@@ -105,6 +109,7 @@ class SliceReplicator {
   std::map<BlobRole, Progress> progress_;
   pb::CopyRequest regeneration_fields_;
   int saved_count_ = 0;
+  Instant advanced_at_ = kDistantPast;
   std::set<std::string> source_names_;
   CallbackGuard guard_;
 };
