@@ -78,6 +78,7 @@ open ones.
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [named-tokens](named-tokens.md) | Where are tokens stored, and when is a revocation final? |
 | [run-logs](run-logs.md) | How does a model's output reach its analyst? |
+| [python-tiles](python-tiles.md) | What does a NumPy model need to gain from the cluster? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [ensemble-object](ensemble-object.md) | What makes members one ensemble, and how are their files joined? |

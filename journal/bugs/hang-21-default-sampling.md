@@ -6,7 +6,9 @@
 
 **Cause.** The documented default is a mean over every step, and the model interface shows a state only between two calls.
 
-**Open.** That mean needs every state, so it needs one call per step. A longer default interval would give released jobs other means, which are wrong for a
-daily cycle. Requiring `output.sampling` would refuse them. A job avoids the cost with that key, and a model with `permits_daily_sampling`.
+**Fix.** That mean needs every state, so it still needs one call per step. A longer default interval would give released jobs other means, which are wrong for a
+daily cycle, and requiring `output.sampling` would refuse them. Such a job now gets a warning that names the key, and the service's own share of each call
+is [much smaller](../python-tiles.md#means-over-every-step). An executable behind a plug-in still starts at every step until its job or model chooses an interval.
+As a command model, it starts once per slice.
 
-**Test.** `test_monthly_means_do_not_call_solver_at_every_step` in `tests/known_issues/`.
+**Test.** `test_default_that_calls_the_solver_at_every_step_gets_a_warning`.

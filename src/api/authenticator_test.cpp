@@ -21,7 +21,7 @@ class AuthenticatorTest : public testing::Test {
   Outcome send_token(const std::string& text) {
     auto outcome = std::make_shared<std::optional<Result<Principal>>>();
     authenticator.authenticate("Bearer " + text,
-                               [outcome](Result<Principal> result) { *outcome = result; });
+                               [outcome](const Result<Principal>& result) { *outcome = result; });
     return outcome;
   }
 

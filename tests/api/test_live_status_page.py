@@ -48,19 +48,21 @@ def test_command_model_has_a_fetch_command_and_no_map(browser, cluster, tmp_path
     assert browser.get_log("browser") == []
 
 
-def test_page_shows_the_output_of_a_slice_as_text(
+def test_page_shows_a_viewer_the_output_of_a_slice_as_text(
     browser, start_cluster, model_directory, model_environment, make_job
 ):
     compile_slab_plugin(model_directory, 'printf("<b>step %ld</b>\\n", (long)first_step_index);')
     cluster = start_cluster(3, environment=model_environment)
-    open_run(
-        browser, cluster, cluster.complete_run(make_job(**SLAB_JOB | {"steps": 8, "slices": 2}))
-    )
+    run_id = cluster.complete_run(make_job(**SLAB_JOB | {"steps": 8, "slices": 2}))
+    token = cluster.read_json("token", "issue", "wall", "--role", "viewer")["token"]
+    browser.open_page(f"{cluster.nodes[1]['api_url']}/#token={token}&run={run_id}")
     browser.wait_for_text("#log", "Model output")
     browser.get_element("#log summary").click()
     browser.wait_for_text("#log-text", "<b>step 4</b>")
     browser.get_element("#log-slice").send_keys(Keys.ARROW_DOWN)
     browser.wait_for_text("#log-text", "<b>step 0</b>")
+    cluster.run("token", "revoke", "wall")
+    browser.wait_for_text("#error-banner", "The token is wrong")
 
 
 def test_page_follows_a_run_until_it_is_cancelled(browser, cluster, make_job):

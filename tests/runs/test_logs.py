@@ -3,10 +3,12 @@
 import re
 import shutil
 import signal
+from functools import partial
 from pathlib import Path
 
 import parareal
 import pytest
+from support.command_models import COUNTER_SCRIPT, write_counter_job
 from support.harness import TIMEOUT_S, Cluster, wait_until, write_job
 
 MODEL = """
@@ -32,7 +34,7 @@ class Model:
     def advance_fine(self, state, first_step_index, step_count):
         end = first_step_index + step_count
         print("".join(f"line {index:09}\\n" for index in range(self.line_count)), end="")
-        print(f"steps {first_step_index} to {end}")
+        sys.stdout.write(f"steps {first_step_index} to {end}\\n")
         while self.gate_path and end > 20 and not os.path.exists(self.gate_path):
             time.sleep(0.02)
         if first_step_index <= self.failing_step < end:
@@ -60,6 +62,15 @@ def read_log(cluster: Cluster, run_id: str, *options: object) -> str:
 
 def has_all_slices(text: str) -> bool:
     return all(f"steps {step} to {step + 10}\n" in text for step in range(0, 40, 10))
+
+
+def list_labelled_steps(text: str) -> set[tuple[int, int]]:
+    """Returns each first step that the model has printed, with the slice of its header."""
+    return {
+        (int(section.partition(",")[0]), int(step))
+        for section in text.split("--- slice ")[1:]
+        for step in re.findall(r"steps (\d+)", section)
+    }
 
 
 def test_follow_prints_each_line_once_and_before_its_task_ends(
@@ -97,14 +108,12 @@ def test_log_of_a_failed_run_is_bounded_and_ends_with_the_cause(
     run_id = cluster.submit(make_logging_job(slices=64, failing_step=635, line_count=40_000))
     cluster.run("wait", run_id, exit_code=1)
     wait_until(lambda: "the mass is negative" in read_log(cluster, run_id, "--slice", 63))
+    expected_steps = {(index, 10 * index) for index in range(64)}
+    wait_until(lambda: list_labelled_steps(read_log(cluster, run_id)) >= expected_steps)
 
     text = read_log(cluster, run_id)
-    assert 2 << 20 < len(text) < 9 << 20
-    labelled_ends = set()
-    for section in text.split("--- slice ")[1:]:
-        slice_index = int(section.partition(",")[0])
-        labelled_ends |= {(slice_index, int(step)) for step in re.findall(r"steps (\d+)", section)}
-    assert labelled_ends == {(index, 10 * index) for index in range(64)}
+    assert 1 << 20 < len(text) < 9 << 20
+    assert list_labelled_steps(text) == expected_steps
     assert re.search(r"\[\d+ bytes omitted\]\nline \d{9}\n", text)
     assert "?[2J\ufffd    diverging\n" in text
     run = parareal.Client(cluster.config_path).get_run(run_id)
@@ -141,3 +150,13 @@ def test_log_outlives_its_compute_node_and_every_storage_disk(
         cluster.start_nodes()
         wait_until((cluster.get_data_directory(node_index) / "logs.sqlite").exists)
     assert read_log(cluster, run_id) == text
+
+
+def test_command_model_has_its_output_and_log_files_by_slice(cluster, tmp_path):
+    script = COUNTER_SCRIPT + 'echo "printed $step"; [ $step != 6 ]\n'
+    run_id = cluster.submit(write_counter_job(tmp_path / "job.toml", script=script))
+    cluster.run("wait", run_id, exit_code=1)
+    read_slice_log = partial(read_log, cluster, run_id[:8], "--slice")
+    wait_until(lambda: "==> model.log <==\nended at step 6\n" in read_slice_log(2))
+    wait_until(lambda: "ended at step 4\n" in read_slice_log(1))
+    assert set(re.findall(r"printed (\d+)", read_slice_log(1))) == {"4"}

@@ -37,6 +37,7 @@ void LogShipper::Queue::limit_size() {
 
 int64_t LogShipper::Queue::count_replicated_chunks() const {
   std::vector<int64_t> counts;
+  counts.reserve(recipients_by_name.size());
   for (const auto& [name, recipient] : recipients_by_name)
     counts.push_back(recipient.confirmed_count);
   std::ranges::sort(counts, std::greater());

@@ -76,7 +76,7 @@ void WorkerOutput::begin_marked_capture(OutputSinkFactory make_sink) {
 
 void WorkerOutput::flush_capture() {
   if (sink_ || make_sink_) forward_pending_output();
-  send_all_chunks();
+  while (sink_ && buffer_.has_line()) buffer_.send_chunk(sink_);
 }
 
 void WorkerOutput::end_capture() {
@@ -85,12 +85,8 @@ void WorkerOutput::end_capture() {
   make_sink_ = nullptr;
 }
 
-void WorkerOutput::send_all_chunks() {
-  while (sink_ && !buffer_.is_empty()) buffer_.send_chunk(sink_);
-}
-
 void WorkerOutput::end_stream() {
-  send_all_chunks();
+  while (sink_ && !buffer_.is_empty()) buffer_.send_chunk(sink_);
   if (std::exchange(sink_, nullptr)) buffer_ = {};
 }
 

@@ -32,7 +32,7 @@ class WorkerOutput : public std::enable_shared_from_this<WorkerOutput> {
   void begin_capture(OutputSink sink);
   // As begin_capture, with a new sink at each marker of task_marker.h.
   void begin_marked_capture(OutputSinkFactory make_sink);
-  // Passes all output so far to the current sink, if there is one.
+  // Passes all complete lines so far to the current sink, if there is one.
   void flush_capture();
   // Does nothing unless a capture has begun.
   void end_capture();
@@ -42,7 +42,6 @@ class WorkerOutput : public std::enable_shared_from_this<WorkerOutput> {
   bool forward_pending_output();
   void schedule_chunk();
   void append_text(std::string_view text);
-  void send_all_chunks();
   void end_stream();
 
   boost::asio::posix::stream_descriptor pipe_;
