@@ -23,3 +23,17 @@ so fine solves give every released state again, bit for bit.
 - The early release adds a hazard that the draft lacked. A periodic model's unrecorded slice can have the bytes of a released state, and one pin serves both. Each node
   therefore remembers the last slice that requested a pin. Storing that with the pin would cost a metadata write per start state in every run, so pins that predate the process wait for the run's end instead.
 - A client that reads a running run can lose the race against each release. It repeats once, with the kept states only.
+- With `keep_every_slices = 1`, the status showed `thinned: false` forever. A history's client waited for it.
+
+## Figures
+
+| Case | Segments | State files after thinning | At 16 MB | `plan` |
+|---|---|---|---|---|
+| DN | 91 | 242 | 3.87 GB | 3.94 GB |
+| AN | 158 | 374 | 5.98 GB | 6.08 GB |
+| DNW | 91 | 231 | 3.70 GB | 3.94 GB |
+| ANW | 91 | 226 | 3.62 GB | 3.94 GB |
+
+The night extrapolates to 181 GB. The research note expected 1 GB per run, but the start states with a jump are three quarters of what stays. A first measurement forced
+only the method, which gave segments of one slice and 1,086 files per run, or 695 GB a night. A job on single slices thus gains nothing over two copies of every output.
+Releasing those start states too would give 41 GB, but a released step could then be regenerated only within the tolerance, not bit for bit.

@@ -126,6 +126,12 @@ def check_deleted_blobs(operations: list[Operation], runs: Timelines) -> Iterato
         for digests in operation.request["digests_by_disk"]
         for digest in digests
     }
+    # A continuation keeps its initial state.
+    for each in (operation for operation in operations if operation.kind == "continue"):
+        job = each.request["job"]
+        if each.result in (Result.OK, Result.INDETERMINATE) and job["predecessor_run_id"] in runs:
+            slices = runs[job["predecessor_run_id"]].get_reported_slices(math.inf)
+            stored_digests.discard(slices.get(job["predecessor_slice"], {}).get("sha256"))
     # Runs with equal model parameters can share blobs.
     kept_models = [run.job["model"] for run in runs.values() if not run.is_deleted()]
     for run in runs.values():

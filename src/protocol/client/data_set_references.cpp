@@ -26,9 +26,10 @@ void add_references(NodeContext& context, DataSetIds data_set_ids, const std::st
       return add_references(context, data_set_ids, run_id, is_confirmed, handler);
     if (response.error_code() != 0 && !has_error(response, ErrorCode::kNotFound))
       return handler(std::move(response));
-    handler(make_error_response(make_error(
-        ErrorCode::kConflict,
-        "the job's data_set_id={} is unknown, deleted or lost; import it again", data_set_id)));
+    handler(make_error_response(
+        make_error(ErrorCode::kConflict,
+                   "the job's data_set_id={} is unknown, deleted or lost; import it again{}",
+                   data_set_id, is_confirmed ? ", and submit with a new request ID" : "")));
   });
 }
 

@@ -1,0 +1,20 @@
+# Histories of a night
+
+**Problem.** Only their authors had used compute nodes, data sets, delivery, thinning, run control, the queue, tokens, logs and command models, each in a test of its own.
+`tests/history --night` uses all of them at once, while storage nodes, compute nodes and the store fail.
+
+**Command models have their own client.** The other checks compare float64 files with the in-process executor. A counter in `sh` has a closed form instead, so its check needs no part of the product.
+
+## What the histories found
+
+| Find | Outcome |
+|---|---|
+| `keep_every_slices = 1` showed `thinned: false` forever | The status omits the fields. |
+| A data set's deletion overtook a submission, which left a cancelled run under its request ID. Every later submission with that ID said "import it again", although that had been done. | The message asks for a new request ID. |
+| A run failed 30 s after a part was lost, although its status asked for the import to be repeated | It waits 12 h, since nobody reads a status at night. It frees its slots after 30 s, so the wait costs only its entry among the started runs. |
+
+## Violations that were the checker's
+
+- A held run, and a retry that waits in the queue, are `queued` although they have saved slices.
+- A continuation keeps its initial state after its predecessor is deleted.
+- The roster shows a killed compute node as alive for a few heartbeat intervals.
