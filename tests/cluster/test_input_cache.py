@@ -58,11 +58,18 @@ def test_task_reads_more_than_the_cache_holds(
     nodes = start_compute_nodes(cluster, 3, "--input-cache-mib", cache_mib)
     cost = {"step_cost_us": 8000, "mode": "sleep"}
     job_path = write_forced_job(tmp_path, INPUTS, steps=STEP_COUNT, slices=2, cost=cost)
-    cluster.run("verify", cluster.complete_run(job_path), "--serial")
-    sizes_bytes = {key: size for key, size in list_blobs(cluster).items() if size >= 1 << 20}
+    run_id = cluster.complete_run(job_path)
+    limit_bytes = max(cache_mib << 20, PART_SIZE_BYTES)
     for node in nodes:
-        stored_bytes = sum(sizes_bytes.get(path.name, 0) for path in node.directory.rglob("*"))
-        assert stored_bytes <= max(cache_mib << 20, PART_SIZE_BYTES)
+        assert sum_metrics(cluster, [node])["input_cache_bytes"] <= limit_bytes
+    cluster.run("verify", run_id, "--serial")
+    sizes_bytes = {key: size for key, size in list_blobs(cluster).items() if size >= 1 << 20}
+
+    def get_stored_bytes(node: ComputeNode) -> int:
+        return sum(sizes_bytes.get(path.name, 0) for path in node.directory.rglob("*"))
+
+    # The store erases the files of evicted parts in the background.
+    wait_until(lambda: max(map(get_stored_bytes, nodes)) <= limit_bytes)
     assert sum_metrics(cluster, nodes)["input_fetched_bytes_total"] >= sum(sizes_bytes.values())
     assert_no_faulty_node(cluster)
 

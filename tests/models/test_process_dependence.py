@@ -81,7 +81,9 @@ def test_sample_is_repeated_on_another_node(
         model_directory,
         'if (first_step_index == 8 && step_count == 3) fputs("sample of slice 1\\n", stderr);',
     )
-    cluster = start_cluster(2, "--heartbeat-interval-ms", 4000, environment=model_environment)
+    # A node without a free slot declines the repetition, which then runs in a new local process.
+    options = ("--heartbeat-interval-ms", 4000, "--solve-slots", 4)
+    cluster = start_cluster(2, *options, environment=model_environment)
     cluster.complete_run(write_job(tmp_path / "job.toml", **SLAB_JOB | {"steps": 16, "slices": 2}))
     assert all("sample of slice 1" in cluster.read_log(index) for index in range(2))
 
