@@ -20,6 +20,7 @@ std::vector<BlobFile> list_blob_files(const WorkerInputs& inputs) {
 
 Result<void> run_task(const CommandSolver& solver, const pb::WorkerRequest::RunTask& request,
                       const BlobFile* initial_state, pb::WorkerResponse& response) {
+  response.set_quotes_model_output(true);
   const double start_cpu_time_s = measure_process_tree().cpu_time_s;
   const double start_time_s = get_steady_time_s();
   const Result<CommandTaskOutput> output =

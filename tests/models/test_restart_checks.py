@@ -125,12 +125,13 @@ def test_output_with_a_date_is_named(tmp_path: Path) -> None:
 
 
 def test_error_quotes_the_log_lines_with_the_cause(cluster: Cluster, tmp_path: Path) -> None:
-    script = "#!/bin/sh\necho '*** ERROR: no pickup {{increment}}' > model.log\n"
+    script = "#!/bin/sh\necho '*** ERROR: no pickup {{increment}}' > model.log\necho timings\n"
     message = read_run_error(cluster, write_counter_job(tmp_path / "job.toml", script=script))[
         "message"
     ]
     assert 'no log contains model.success="ended at step"' in message
-    assert "model.log: *** ERROR: no pickup 3" in message
+    assert message.endswith("model.log: *** ERROR: no pickup 3")
+    assert "timings" not in message
 
 
 def test_launch_without_progress_is_ended(tmp_path: Path) -> None:

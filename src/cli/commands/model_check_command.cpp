@@ -41,7 +41,11 @@ struct ModelCheckCommand {
   }
 
   // Solves the first slice, with its split check.
-  static Result<bool> check_command_job(LoadedJob& job) {
+  Result<bool> check_command_job(LoadedJob& job) const {
+    if (options.slice_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--slices does not apply to a command model, whose job decides the check");
+    }
     if (const Result<void> assigned = assign_local_cpu_class(job); !assigned)
       return job.attribute_error(assigned.error());
     RETURN_IF_ERROR(complete_command_job(job));

@@ -161,8 +161,8 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   provided_input_.reset();
   resident_size_bytes_ = response.resident_size_bytes();
   // The worker may have begun a later request, whose error needs its output.
-  const std::string output_suffix =
-      response_handlers_.empty() ? output_->take_message_suffix() : "";
+  std::string output_suffix = response_handlers_.empty() ? output_->take_message_suffix() : "";
+  if (response.quotes_model_output()) output_suffix.clear();
   if (!response.result().failure().empty())
     response.mutable_result()->mutable_failure()->append(output_suffix);
   if (response.error_code() == static_cast<int>(ErrorCode::kModelFailure))
