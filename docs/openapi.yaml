@@ -1335,6 +1335,9 @@ components:
           description: In the answer to a retry, the continuations that it has requeued.
           type: array
           items: { $ref: "#/components/schemas/Run" }
+        deadline_accepted: { type: boolean, description: False if the deadline was infeasible when it was set. }
+        slack_s: { type: number, description: "From the expected or, once complete, the actual finish until the deadline." }
+        meets_deadline: { type: boolean, description: Whether slack_s is at least 0. }
         last_saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         finished_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         expected_finish_at_ms:
@@ -1567,6 +1570,9 @@ components:
         bundle_bytes: { type: integer, description: One copy of its bundle. }
         details: { type: object, description: "With `job=1`, the fields that it adds to a run's status." }
         result_bytes: { type: integer, description: One copy of every slice's end state. }
+        deadline_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        slack_s: { type: number, description: From the expected finish until the job's deadline. }
+        meets_deadline: { type: boolean }
         serial_duration_s: { type: number }
         idle_duration_s: { type: number, description: If it had the cluster to itself. }
         duration_s: { type: number }

@@ -86,6 +86,11 @@ class RunStatus:
     """Whether all states that the job's keep_every_slices omits are released."""
     priority: Priority = "normal"
     retention_days: float | None = None
+    deadline: datetime | None = None
+    slack_s: float | None = None
+    """From the expected or actual finish until `deadline`; negative if that is missed."""
+    is_deadline_accepted: bool | None = None
+    """False if `deadline` was infeasible when it was set."""
     is_held: bool = False
     """The state of a held run is "queued"."""
     retried_run_id: str | None = None
@@ -115,6 +120,9 @@ class RunStatus:
             thinned=document.get("thinned", False),
             priority=document.get("priority", "normal"),
             retention_days=document.get("retention_days"),
+            deadline=_parse_time(document.get("deadline_at_ms")),
+            slack_s=document.get("slack_s"),
+            is_deadline_accepted=document.get("deadline_accepted"),
             is_held=document.get("held", False),
             retried_run_id=document.get("retried_run_id"),
             reused_slice_count=document.get("reused_slice_count", 0),

@@ -394,7 +394,10 @@ class Run:
         # With the version, an attempt that a node executes late cannot undo a later change.
         version = self._transport.request_json("GET", self._target)["control_version"]
         body = json.dumps({**change, "expected_control_version": version}).encode()
-        return RunStatus.parse_json(self._transport.request_json(method, target, body))
+        answer = self._transport.request_json(method, target, body)
+        for message in answer.get("warnings", []):
+            warn_caller(message, SubmissionWarning)
+        return RunStatus.parse_json(answer)
 
     def _iterate_batches(
         self, first_slice_index: int, timeout_s: float | None

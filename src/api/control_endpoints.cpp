@@ -1,5 +1,7 @@
 // Changes of a run's priority, deadline, retention and hold.
+#include "api/deadline_admission.h"
 #include "api/endpoints.h"
+#include "api/status_json.h"
 #include "job/deadline.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
@@ -12,12 +14,18 @@ using nlohmann::json;
 constexpr int64_t kMaxControlVersion = int64_t{1} << 53;
 
 void send_update(Service& service, const std::string& run_id, const pb::RunControl& change,
-                 const Responder& respond) {
+                 const Responder& respond, const DeadlineVerdict& verdict = {}) {
   pb::ClientRequest request;
   request.mutable_update_run()->set_run_id(run_id);
   *request.mutable_update_run()->mutable_control() = change;
-  const auto handle_answer = [&service, respond](const pb::ClientResponse& answer) {
-    respond_with_run(service, answer.run(), json::object(), respond);
+  if (change.has_deadline_at_ms()) {
+    request.mutable_update_run()->mutable_control()->set_is_deadline_infeasible(
+        verdict.is_infeasible);
+  }
+  const auto handle_answer = [&service, verdict, respond](const pb::ClientResponse& answer) {
+    respond_with_run(
+        service, answer.run(),
+        verdict.warnings.empty() ? json::object() : json{{"warnings", verdict.warnings}}, respond);
   };
   send_run_request(service, request, forward_errors<pb::ClientResponse>(respond, handle_answer));
 }
@@ -34,17 +42,24 @@ Result<void> change_control(Service& service, const Request& request, JsonReader
     return make_error(ErrorCode::kInvalidArgument,
                       "the request changes nothing; expected priority, deadline or retention_days");
   }
-  if (version >= 0) {
+  if (version >= 0 && change.deadline_at_ms() == 0) {
     change.set_version(version);
     send_update(service, *run_id, change, respond);
     return {};
   }
   pb::ClientRequest query;
   query.mutable_get_run()->set_run_id(*run_id);
-  const auto handle_run = [&service, change, respond](const pb::ClientResponse& answer) {
+  query.mutable_get_run()->set_include_job(change.deadline_at_ms() > 0);
+  const auto handle_run = [&service, change, version, respond](const pb::ClientResponse& answer) {
+    const pb::RunStatus& run = answer.run();
     pb::RunControl versioned_change = change;
-    versioned_change.set_version(answer.run().control().version());
-    send_update(service, answer.run().run_id(), versioned_change, respond);
+    versioned_change.set_version(version >= 0 ? version : run.control().version());
+    ForecastInput input{run.job(), run.run_id(), run.accepted_count(), run.work_ratio()};
+    input.job.set_priority(change.has_priority() ? change.priority() : run.priority());
+    input.job.set_deadline_at_ms(is_active(run) ? change.deadline_at_ms() : 0);
+    admit_deadline(
+        service.workload, input,
+        std::bind_front(send_update, std::ref(service), run.run_id(), versioned_change, respond));
   };
   send_node_request(service.backend, query,
                     forward_errors<pb::ClientResponse>(respond, handle_run));

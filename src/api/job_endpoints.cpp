@@ -3,11 +3,13 @@
 #include <map>
 #include <set>
 
+#include "api/deadline_admission.h"
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/plan.h"
 #include "api/predecessor.h"
 #include "api/predecessor_slice.h"
+#include "api/status_json.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/run_id.h"
@@ -17,6 +19,7 @@
 #include "job/job_warnings.h"
 #include "job/json_reader.h"
 #include "job/own_parts.h"
+#include "protocol/core/precedence.h"
 #include "protocol/placement/delivering_node.h"
 
 namespace parareal::api {
@@ -66,7 +69,9 @@ void refuse_new_run(Service& service, const Submission& submission, const Result
   send_node_request(service.backend, request, handle_answer);
 }
 
-void submit_complete_job(Service& service, const Submission& submission, const pb::Job& job) {
+void submit_complete_job(Service& service, const Submission& submission, pb::Job job,
+                         const DeadlineVerdict& verdict) {
+  job.set_is_deadline_infeasible(verdict.is_infeasible);
   const Responder& respond = submission.respond;
   pb::ClientRequest request;
   request.mutable_submit()->set_request_id(submission.request_id);
@@ -87,10 +92,14 @@ void submit_complete_job(Service& service, const Submission& submission, const p
   request.mutable_submit()->set_has_default_bundle(!submission.submitted_model.has_bundle());
   for (const std::string& assignment : *submission.omitted_defaults)
     request.mutable_submit()->add_defaulted_parameter_keys(assignment);
-  const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {
+  const auto handle_answer = [&service, job, verdict, respond](pb::ClientResponse answer) {
     pb::RunStatus& run = *answer.mutable_run();
     if (!run.has_job()) *run.mutable_job() = job;
-    respond_with_run(service, run, {{"warnings", get_job_warnings(job)}}, respond);
+    std::vector<std::string> warnings = get_job_warnings(job);
+    // A resubmission keeps the deadline and the verdict of the first one.
+    if (is_active(run) && get_precedence(run) == get_precedence(job))
+      std::ranges::copy(verdict.warnings, std::back_inserter(warnings));
+    respond_with_run(service, run, {{"warnings", warnings}}, respond);
   };
   send_run_request(service, request, forward_errors<pb::ClientResponse>(respond, handle_answer));
 }
@@ -103,7 +112,9 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
     if (checked && !divergence_error->empty() && !submission.inherits_currents)
       checked = make_error(ErrorCode::kInvalidArgument, "{}", *divergence_error);
     refuse_new_run(service, submission, checked, [&service, submission, jobs] {
-      submit_complete_job(service, submission, jobs.front());
+      admit_deadline(
+          service.workload, {jobs.front(), compute_run_id(submission.request_id)},
+          std::bind_front(submit_complete_job, std::ref(service), submission, jobs.front()));
     });
   };
   service.validator.complete_jobs(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/deadline_admission.h"
 #include "api/status_json.h"
 #include "common/data_set_limits.h"
 #include "common/limits.h"
@@ -110,6 +111,10 @@ json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
       warn_of_short_slices(inputs[index].job.problem(), *samples[index], job["warnings"]);
     if (includes_jobs) job["details"] = format_job_details(inputs[index].job);
     if (is_measured) job.update(format_duration(run.remaining_s));
+    if (const int64_t deadline_ms = inputs[index].job.deadline_at_ms(); deadline_ms > 0) {
+      job["deadline_at_ms"] = deadline_ms;
+      if (is_measured) job.update(format_slack(deadline_ms, job["expected_finish_at_ms"]));
+    }
     if (run.is_measured) {
       job["serial_duration_s"] = run.serial_s;
       if (forecast.capacity.solve_slot_count > 0) {

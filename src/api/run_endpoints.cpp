@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <chrono>
 
+#include "api/deadline_admission.h"
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/status_json.h"
@@ -133,10 +134,11 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
 
 json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
   json document = format_run(run);
-  const auto finish_time = forecast.finish_times_ms.find(run.run_id());
-  if (is_active(run) && run.stall_cause().empty() &&
-      finish_time != forecast.finish_times_ms.end()) {
-    document["expected_finish_at_ms"] = finish_time->second;
+  const std::optional<int64_t> finish_at_ms = forecast.find_finish_time_ms(run);
+  if (is_active(run) && run.stall_cause().empty() && finish_at_ms) {
+    document["expected_finish_at_ms"] = *finish_at_ms;
+    if (run.deadline_at_ms() > 0)
+      document.update(format_slack(run.deadline_at_ms(), *finish_at_ms));
   }
   const auto demand = forecast.costs.demands.find(run.run_id());
   if (is_active(run) && demand != forecast.costs.demands.end()) {

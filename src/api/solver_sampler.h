@@ -1,7 +1,10 @@
 // A bounded queue in front of Backend::sample_solvers.
 #pragma once
 
+#include <chrono>
 #include <deque>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "api/backend.h"
@@ -18,7 +21,17 @@ class SolverSampler {
   // `jobs` is not empty, and their problems are complete. `callback` gets one result for each.
   void sample_jobs(std::vector<pb::Job> jobs, std::function<void(const Samples&)> callback);
 
+  // Samples `job` unless one whose steps should cost the same has recently been sampled, such as
+  // another member of its ensemble. Calls `callback` once find_shared_sample knows the outcome.
+  void share_sample(const pb::Job& job, std::function<void()> callback);
+  std::optional<SolverSample> find_shared_sample(const pb::Job& job) const;
+
  private:
+  struct SharedSample {
+    std::chrono::steady_clock::time_point requested_at = std::chrono::steady_clock::now();
+    std::optional<SolverSample> sample;
+    std::vector<std::function<void()>> callbacks;  // Empty once the sample has ended.
+  };
   struct Batch {
     std::vector<pb::Job> jobs;
     std::function<void(const Samples&)> callback;
@@ -28,6 +41,7 @@ class SolverSampler {
   void start_next_sample();
 
   Backend& backend_;
+  std::map<Digest, SharedSample> shared_samples_;
   std::deque<Batch> queue_;  // The first one is being sampled.
 };
 

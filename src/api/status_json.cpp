@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/erase.hpp>
 #include <unordered_map>
 
+#include "api/deadline_admission.h"
 #include "job/bundle_json.h"
 #include "job/certificate_json.h"
 #include "job/deadline.h"
@@ -130,6 +131,9 @@ json format_run(const pb::RunStatus& run) {
   if (run.deadline_at_ms() > 0) {
     document["deadline"] = format_deadline(run.deadline_at_ms());
     document["deadline_at_ms"] = run.deadline_at_ms();
+    document["deadline_accepted"] = !run.is_deadline_infeasible();
+    if (run.state() == pb::RUN_STATE_COMPLETE)
+      document.update(format_slack(run.deadline_at_ms(), run.finished_at_ms()));
   }
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
   if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();

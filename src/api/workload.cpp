@@ -1,21 +1,26 @@
 #include "api/workload.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <set>
 #include <utility>
 
 #include "api/status_json.h"
 #include "forecast/run_model.h"
+#include "protocol/queue/index_entry.h"
 
 namespace parareal::api {
 namespace {
 
-constexpr std::chrono::seconds kMaxCacheAge{10};
+// A listing that starts this much later has a pending run, unless its submission has failed.
+constexpr std::chrono::seconds kSubmissionTime{1};
+constexpr std::chrono::seconds kNewRunSampleTimeout{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
 constexpr std::chrono::seconds kSampleTimeout{3};
 // The cache has the started runs, and this many from the head of the queue.
 constexpr int kCachedQueuedCount = 64;
+constexpr size_t kMaxQueueGroupCount = 64;
 
 // Returns a function whose call number `call_count` calls `callback`.
 std::function<void()> make_barrier(size_t call_count, std::function<void()> callback) {
@@ -40,6 +45,25 @@ bool is_cacheable(const pb::RunStatus& run) {
   return is_active(run) && !run.control().is_held() &&
          (!run.awaits_start() ||
           (run.queue_position() > 0 && run.queue_position() <= kCachedQueuedCount));
+}
+
+// Bounds the forecast's time. Each merged group has the earliest deadline of its parts.
+std::vector<pb::QueueStatus::OmittedGroup> merge_queue_groups(const pb::QueueStatus& queue) {
+  std::vector groups(queue.omitted_groups().begin(), queue.omitted_groups().end());
+  std::ranges::sort(groups, {}, [](const auto& group) {
+    return std::pair(get_rank(group), group.deadline_at_ms());
+  });
+  const size_t stride = groups.size() / kMaxQueueGroupCount + 1;
+  std::vector<pb::QueueStatus::OmittedGroup> merged;
+  for (size_t index = 0; const pb::QueueStatus::OmittedGroup& group : groups) {
+    if (index++ % stride == 0 || get_rank(group) != get_rank(merged.back())) {
+      merged.push_back(group);
+      continue;
+    }
+    merged.back().set_run_count(merged.back().run_count() + group.run_count());
+    merged.back().set_nominal_work(merged.back().nominal_work() + group.nominal_work());
+  }
+  return merged;
 }
 
 }  // namespace
@@ -69,8 +93,12 @@ void Workload::load_run_list(const pb::ClientRequest::ListRuns& options,
   pb::ClientRequest request;
   *request.mutable_list_runs() = options;
   send_node_request(
-      backend_, request, [this, callback = std::move(callback)](Result<pb::ClientResponse> answer) {
+      backend_, request,
+      [this, start_time = *last_listing_time_,
+       callback = std::move(callback)](Result<pb::ClientResponse> answer) {
         if (!answer) return callback(std::move(answer));
+        std::erase_if(pending_runs_,
+                      [&](const auto& entry) { return entry.second.listable_at < start_time; });
         const auto list = std::make_shared<pb::ClientResponse>(*std::move(answer));
         record_run_list(*list, add_timeout(kRefreshTimeout, [callback, list] { callback(*list); }));
       });
@@ -80,16 +108,31 @@ void Workload::list_active_runs(Callback<pb::ClientResponse> callback) {
   list_runs(make_active_run_options(), std::move(callback));
 }
 
-void Workload::refresh_cache(const std::function<void()>& callback) {
-  if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < kMaxCacheAge) {
+void Workload::refresh_cache(const std::function<void()>& callback, std::chrono::seconds max_age) {
+  if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < max_age) {
     return callback();
   }
   load_run_list(make_active_run_options(), [finish = add_timeout(kRefreshTimeout, callback)](
                                                const Result<pb::ClientResponse>&) { finish(); });
 }
 
+void Workload::add_pending_run(ForecastInput input) {
+  const std::string run_id = input.run_id;
+  pending_runs_[run_id] = {std::move(input), std::chrono::steady_clock::now() + kSubmissionTime};
+}
+
+void Workload::sample_new_run(const ForecastInput& input, const std::function<void()>& callback) {
+  if (estimate_fine_solve_s(input, backend_.get_cost_snapshot()) > 0) return callback();
+  sampler_.share_sample(input.job, add_timeout(kNewRunSampleTimeout, callback));
+}
+
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
+  if (!is_active(run) || run.control().is_held()) pending_runs_.erase(run.run_id());
+  if (const auto entry = pending_runs_.find(run.run_id()); entry != pending_runs_.end()) {
+    entry->second.listable_at =
+        std::min(entry->second.listable_at, std::chrono::steady_clock::now());
+  }
   if (!is_cacheable(run)) {
     active_runs_.erase(run.run_id());
     return;
@@ -102,9 +145,9 @@ void Workload::record_run(const pb::RunStatus& run) {
   }
   ActiveRun& active_run = active_runs_[run.run_id()];
   if (run.has_job()) active_run.input.job = run.job();
-  active_run.input.job.set_priority(run.priority());
-  active_run.input.job.set_deadline_at_ms(run.deadline_at_ms());
-  active_run.input.job.set_is_deadline_infeasible(run.is_deadline_infeasible());
+  set_precedence(get_precedence(run), active_run.input.job);
+  if (run.has_job() && !active_run.input.sample)
+    active_run.input.sample = sampler_.find_shared_sample(run.job());
   active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
   active_run.input.accepted_count = run.accepted_count();
@@ -131,10 +174,9 @@ void Workload::sample_untimed_runs(const std::function<void()>& callback) {
 }
 
 void Workload::sample_run(const ForecastInput& input, const std::function<void()>& callback) {
-  const auto record_sample = [this, run_id = input.run_id,
-                              callback](const SolverSampler::Samples& samples) {
-    const auto entry = active_runs_.find(run_id);
-    if (samples[0] && entry != active_runs_.end()) entry->second.input.sample = *samples[0];
+  const auto record_sample = [this, run_id = input.run_id, callback] {
+    if (const auto entry = active_runs_.find(run_id); entry != active_runs_.end())
+      entry->second.input.sample = sampler_.find_shared_sample(entry->second.input.job);
     callback();
   };
   // Only a low-priority run stays untimed for long enough to justify a transfer of its inputs.
@@ -144,7 +186,7 @@ void Workload::sample_run(const ForecastInput& input, const std::function<void()
       blobs.push_back(model_input.blob());
   }
   const auto count_blob = make_barrier(blobs.size() + 1, [this, job = input.job, record_sample] {
-    sampler_.sample_jobs({job}, record_sample);
+    sampler_.share_sample(job, record_sample);
   });
   for (const pb::Blob& blob : blobs) {
     pb::ClientRequest request;
@@ -156,13 +198,63 @@ void Workload::sample_run(const ForecastInput& input, const std::function<void()
   count_blob();
 }
 
+std::vector<ForecastInput> Workload::list_queue_inputs() const {
+  if (queue_.omitted_groups().empty() || active_runs_.empty()) return {};
+  const CostSnapshot costs = backend_.get_cost_snapshot();
+  std::vector<ForecastInput> inputs;
+  for (const pb::QueueStatus::OmittedGroup& group : merge_queue_groups(queue_)) {
+    const double work = std::max(group.nominal_work(), 1e-9);
+    const auto get_distance = [&](const auto& entry) {
+      const ForecastInput& run = entry.second.input;
+      return std::pair(
+          estimate_fine_solve_s(run, costs) == 0,
+          std::abs(std::log(compute_nominal_work(run.job) * group.run_count() / work)));
+    };
+    const ForecastInput& similar =
+        std::ranges::min_element(active_runs_, {}, get_distance)->second.input;
+    ForecastInput& input = inputs.emplace_back(ForecastInput{similar.job});
+    set_precedence(get_precedence(group), input.job);
+    input.job.clear_awaits_predecessor();
+    input.copy_count = work / std::max(compute_nominal_work(similar.job), 1e-9);
+    const pb::Problem& problem = similar.job.problem();
+    const double step_s =
+        estimate_fine_solve_s(similar, costs) * problem.slice_count() / problem.step_count();
+    if (step_s > 0) input.sample = {step_s, step_s};
+  }
+  return inputs;
+}
+
+std::optional<int64_t> WorkloadForecast::find_finish_time_ms(const pb::RunStatus& run) const {
+  if (const auto entry = finish_times_ms.find(run.run_id()); entry != finish_times_ms.end())
+    return entry->second;
+  // The group that covers a deadline has the latest one that is not after it.
+  const Precedence precedence = get_precedence(run);
+  if (!run.awaits_start() || run.is_queued() || run.control().is_held()) return std::nullopt;
+  std::optional<int64_t> time_ms;
+  for (const auto& [group, group_time_ms] : queue_finish_times_ms) {
+    if (group.get_rank() == precedence.get_rank() &&
+        group.deadline_at_ms <= precedence.deadline_at_ms)
+      time_ms = group_time_ms;
+  }
+  return time_ms;
+}
+
 std::vector<ForecastInput> Workload::list_inputs(
     std::span<const ForecastInput> additional_jobs) const {
   std::vector<ForecastInput> inputs;
   inputs.reserve(active_runs_.size() + additional_jobs.size());
   for (const auto& [run_id, run] : active_runs_) inputs.push_back(run.input);
+  std::ranges::move(list_queue_inputs(), std::back_inserter(inputs));
+  for (const auto& [run_id, run] : pending_runs_) {
+    if (!active_runs_.contains(run_id)) inputs.push_back(run.input);
+  }
   inputs.insert(inputs.end(), additional_jobs.begin(), additional_jobs.end());
   return inputs;
+}
+
+std::vector<RunForecast> Workload::predict_runs(std::span<const ForecastInput> inputs) const {
+  return compute_forecast(inputs, capacity_.solve_slot_count, backend_.get_cost_snapshot(),
+                          capacity_.storage_node_count);
 }
 
 Demand Workload::estimate_demand(std::span<const ForecastInput> additional_jobs,
@@ -179,8 +271,9 @@ WorkloadForecast Workload::predict_finish_times(std::span<const ForecastInput> a
   WorkloadForecast result{{}, backend_.get_cost_snapshot(), active_runs_.size(), {}, capacity_};
   const int slot_count = solve_slot_count.value_or(capacity_.solve_slot_count);
   result.capacity.solve_slot_count = slot_count;
-  const std::vector<RunForecast> forecasts = compute_forecast(
-      list_inputs(additional_jobs), slot_count, result.costs, capacity_.storage_node_count);
+  const std::vector<ForecastInput> inputs = list_inputs(additional_jobs);
+  const std::vector<RunForecast> forecasts =
+      compute_forecast(inputs, slot_count, result.costs, capacity_.storage_node_count);
 
   auto forecast = forecasts.begin();
   for (const auto& [run_id, run] : active_runs_) {
@@ -190,13 +283,24 @@ WorkloadForecast Workload::predict_finish_times(std::span<const ForecastInput> a
     }
     ++forecast;
   }
+  for (size_t index = active_runs_.size(); index + additional_jobs.size() < inputs.size();
+       ++index) {
+    if (slot_count == 0 || !forecasts[index].is_measured) continue;
+    const int64_t time_ms = add_seconds(now_ms, forecasts[index].remaining_s);
+    if (inputs[index].run_id.empty()) {
+      result.queue_finish_times_ms[get_precedence(inputs[index].job)] = time_ms;
+    } else {
+      result.finish_times_ms[inputs[index].run_id] = time_ms;
+    }
+  }
   erase_unknown_finish_times(result.finish_times_ms);
-  result.additional_runs.assign(forecast, forecasts.end());
+  result.additional_runs.assign(forecasts.end() - std::ssize(additional_jobs), forecasts.end());
   return result;
 }
 
 void Workload::erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const {
   const auto has_unknown_start = [&](const auto& entry) {
+    if (!active_runs_.contains(entry.first)) return false;
     const pb::Job& job = active_runs_.at(entry.first).input.job;
     const auto predecessor = active_runs_.find(job.predecessor_run_id());
     return job.awaits_predecessor() && predecessor != active_runs_.end() &&
@@ -208,6 +312,8 @@ void Workload::erase_unknown_finish_times(std::map<std::string, int64_t>& finish
 
 void Workload::record_run_list(const pb::ClientResponse& list,
                                const std::function<void()>& callback) {
+  if (list.queue().omitted_groups_size() > 0 || list.queue().queued_count() <= kCachedQueuedCount)
+    queue_ = list.queue();
   std::set<std::string_view> listed_ids;
   std::vector<std::string> ids_without_job;
   for (const pb::RunStatus& run : list.runs()) {

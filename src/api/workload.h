@@ -12,6 +12,7 @@
 #include "api/node_client.h"
 #include "api/solver_sampler.h"
 #include "forecast/demand.h"
+#include "protocol/core/precedence.h"
 
 namespace parareal::api {
 
@@ -31,6 +32,10 @@ struct WorkloadForecast {
   size_t active_run_count = 0;
   std::vector<RunForecast> additional_runs;
   Capacity capacity;
+  // Of all runs that are too far back in the queue for the cache, by their precedence.
+  std::map<Precedence, int64_t> queue_finish_times_ms{};
+
+  std::optional<int64_t> find_finish_time_ms(const pb::RunStatus& run) const;
 };
 
 // A run's finish time depends on all other runs, and listing those costs one quorum read each.
@@ -43,7 +48,10 @@ class Workload {
   void list_runs(const pb::ClientRequest::ListRuns& options, Callback<pb::ClientResponse> callback);
   void list_active_runs(Callback<pb::ClientResponse> callback);
   // Lists the active runs unless the cache is recent. Calls `callback` within a second in any case.
-  void refresh_cache(const std::function<void()>& callback);
+  void refresh_cache(const std::function<void()>& callback,
+                     std::chrono::seconds max_age = std::chrono::seconds(10));
+  // Counts a run that is about to be submitted or changed, until a later listing has it.
+  void add_pending_run(ForecastInput input);
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);
 
@@ -53,10 +61,16 @@ class Workload {
   // Samples the solvers of each cached run that has not timed a solve, once. Calls `callback`
   // within a few seconds in any case.
   void sample_untimed_runs(const std::function<void()>& callback);
+  // Requests the shared sample of a run without a timing. Calls `callback` within a few seconds.
+  void sample_new_run(const ForecastInput& input, const std::function<void()>& callback);
   SolverSampler& get_sampler() { return sampler_; }
 
   const Capacity& get_capacity() const { return capacity_; }
   size_t get_active_run_count() const { return active_runs_.size(); }
+  // The cached runs in the order of their IDs, then the rest of the queue and the pending runs, and
+  // last `additional_jobs`.
+  std::vector<ForecastInput> list_inputs(std::span<const ForecastInput> additional_jobs) const;
+  std::vector<RunForecast> predict_runs(std::span<const ForecastInput> inputs) const;
   // `solve_slot_count` replaces that of the live nodes.
   WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {},
                                         std::optional<int> solve_slot_count = {}) const;
@@ -69,8 +83,13 @@ class Workload {
     bool has_requested_sample = false;
     bool is_stalled = false;
   };
+  struct PendingRun {
+    ForecastInput input;
+    std::chrono::steady_clock::time_point listable_at;  // A later listing has the run.
+  };
 
-  std::vector<ForecastInput> list_inputs(std::span<const ForecastInput> additional_jobs) const;
+  // Stands for each omitted group of the queue by copies of a cached run of a similar size.
+  std::vector<ForecastInput> list_queue_inputs() const;
   void load_run_list(const pb::ClientRequest::ListRuns& options,
                      Callback<pb::ClientResponse> callback);
   void sample_run(const ForecastInput& input, const std::function<void()>& callback);
@@ -86,6 +105,8 @@ class Workload {
   Scheduler schedule_;
   SolverSampler sampler_{backend_};
   std::map<std::string, ActiveRun> active_runs_;
+  std::map<std::string, PendingRun> pending_runs_;
+  pb::QueueStatus queue_;
   Capacity capacity_;
   std::optional<std::chrono::steady_clock::time_point> last_listing_time_;
 };

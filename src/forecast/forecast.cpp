@@ -20,9 +20,10 @@ constexpr double kEventGroupingFactor = 1.01;
 constexpr double kDefaultFineSolveS = 1;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
-void assign_shares(const std::vector<RunModel*>& runs, int slot_count) {
+void assign_shares(const std::vector<RunModel*>& runs, int slot_count, double time_s) {
   std::vector<RunRequests> requests(runs.size());
-  std::ranges::transform(runs, requests.begin(), &RunModel::make_requests);
+  std::ranges::transform(runs, requests.begin(),
+                         [&](const RunModel* run) { return run->make_requests(time_s); });
   const std::vector<SlotShare> shares = compute_slot_shares(requests, slot_count);
   for (size_t index = 0; index < runs.size(); ++index) runs[index]->set_share(shares[index]);
 }
@@ -62,7 +63,7 @@ void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> mode
       }
     }
     for (int iteration = 0; iteration < kAllocationIterationCount && !runs.empty(); ++iteration)
-      assign_shares(runs, slot_count);
+      assign_shares(runs, slot_count, time_s);
     for (const RunModel* run : runs)
       interval_s = std::min(interval_s, kEventGroupingFactor * run->get_time_to_next_event_s());
     // All runs have ended, or a peer's demand of absurd size leaves every run without a share.
@@ -143,7 +144,8 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                          .result_size_bytes = problem.state_size_bytes() * problem.slice_count(),
                          .storage_size_bytes = estimate_storage_bytes(input.job)});
     if (storage_node_count == 0) continue;
-    forecasts.back().storage_transfer_s = (1 - accepted_share) * estimate_saved_bytes(problem) /
+    forecasts.back().storage_transfer_s = input.copy_count * (1 - accepted_share) *
+                                          estimate_saved_bytes(problem) /
                                           (storage_node_count * costs.transfer_bytes_per_s);
   }
   finish_runs(inputs, models, std::max(solve_slot_count, 1));

@@ -21,6 +21,7 @@ struct ForecastInput {
   // At the slots' mean speed. It counts until the run has timed a solve.
   std::optional<SolverSample> sample{};
   int recomputing_slice_count = 0;  // As in pb::RunStatus.
+  double copy_count = 1;            // It stands for so many equal runs. Positive.
 };
 
 struct RunForecast {

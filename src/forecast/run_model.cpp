@@ -10,6 +10,7 @@
 #include "protocol/slots/run_demands.h"
 #include "protocol/slots/slot_ledger.h"
 #include "scheme/selection/method.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -20,6 +21,15 @@ constexpr double kPriorSliceCount = 8;
 constexpr double kDrainSolveCount = 1;
 // On a full cluster, a slot passes to another gang or run only when its solve has ended.
 constexpr double kContentionSolveCount = 1;
+// Of a gang's computation: its waits for the slowest member and between tasks.
+constexpr double kGangWaitShare = 0.06;
+// What an exchange between hosts adds. See journal/deadlines.md for these constants.
+constexpr double kNetworkTimePerStepS = 2.2e-3;
+// Of the slot time of wide solves on a full cluster: the slots into which no waiting solve fits.
+constexpr double kFragmentationShare = 0.08;
+constexpr double kFullShare = 0.99;
+// The split check of a command model launches this many slices more.
+constexpr double kSplitCheckSolveCount = 4;
 // A run keeps at least this share of its unsaved tasks' work.
 constexpr double kMinRemainingShare = 0.1;
 
@@ -74,6 +84,8 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
     : fine_solve_s_(fine_solve_s),
       fine_step_s_(fine_solve_s * input.job.problem().slice_count() /
                    input.job.problem().step_count()),
+      copy_count_(input.copy_count),
+      slots_per_host_(costs.slots_per_host),
       unsplit_chain_cost_s_(fine_solve_s) {
   const pb::Problem& problem = input.job.problem();
   const pb::SchemeParameters& scheme = problem.scheme();
@@ -88,7 +100,9 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
   for (const pb::SlotDemand& segment : costs.list_segment_demands(input.run_id))
     demands.push_back(&segment);
   requests_ = make_run_requests(demands);
-  requests_.priority = input.job.priority();
+  requests_.precedence = get_precedence(input.job);
+  requests_.time_to_deadline_us =
+      1e3 * static_cast<double>(input.job.deadline_at_ms() - costs.wall_time_ms);
   requests_.owner_hash = compute_short_hash(input.job.owner());
   requests_.fine_solve_us = 1e6 * fine_solve_s;
 
@@ -131,13 +145,15 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
       estimate_transfer_time_s(problem.state_size_bytes(), costs.transfer_bytes_per_s);
   task_cost_s_ = fine_solve_s + transfer_s;
   if (chain_work_ > 0) chain_transfer_s_ = transfer_s * unsaved_count / chain_work_;
+  if (has_command_model(problem) && input.accepted_count == 0)
+    chain_work_ += std::min<double>(kSplitCheckSolveCount, problem.slice_count());
   // The chain's gang recomputes lost slices.
   chain_work_ += input.recomputing_slice_count * input.work_ratio;
   const pb::GangUsage& usage = demand.gang_usage();
   // The first task includes the start of the workers.
   if (usage.task_count() > 1 && usage.slot_us_per_work() > 0) {
     unsplit_chain_cost_s_ =
-        1e-6 * usage.slot_us_per_work() * estimate_efficiency(usage.mean_size());
+        1e-6 * usage.slot_us_per_work() * estimate_efficiency(usage.mean_size(), is_chain_coarse_);
   } else if (input.sample && is_chain_coarse_) {
     unsplit_chain_cost_s_ *= input.sample->coarse_work_s / input.sample->fine_step_s;
   }
@@ -147,8 +163,9 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
   task_tail_s_ = kDrainSolveCount * last_solve_s + 2 * transfer_s;
 }
 
-RunRequests RunModel::make_requests() const {
+RunRequests RunModel::make_requests(double time_s) const {
   RunRequests requests = requests_;
+  requests.time_to_deadline_us -= 1e6 * time_s;
   requests.chain.work = chain_work_ * get_chain_cost_s() / fine_solve_s_;
   requests.tasks.work = task_work_ * get_task_cost_s() / fine_solve_s_;
   if (chain_work_ == 0) requests.chain = {};
@@ -157,7 +174,20 @@ RunRequests RunModel::make_requests() const {
   } else if (segment_gang_count_ > 0) {
     requests.segments = {std::exchange(requests.tasks, {})};
   }
+  const auto scale_request = [&](SlotRequest& request) {
+    request.work *= copy_count_;
+    request.max_count = static_cast<int>(std::min(std::ceil(request.max_count * copy_count_), 1e9));
+  };
+  if (copy_count_ == 1) return requests;
+  scale_request(requests.chain);
+  scale_request(requests.tasks);
+  std::ranges::for_each(requests.segments, scale_request);
   return requests;
+}
+
+void RunModel::set_share(const SlotShare& share) {
+  share_ = share;
+  share_.scale_counts(1 / copy_count_);
 }
 
 double RunModel::get_time_to_next_event_s() const {
@@ -170,7 +200,8 @@ void RunModel::advance(double start_time_s, double interval_s) {
     if (time_s <= interval_s)
       finish_time_s_ = std::max(finish_time_s_, start_time_s + time_s + tail_s);
   };
-  reduce_work(chain_work_, get_chain_time_s(), chain_tail_s_);
+  reduce_work(chain_work_, get_chain_time_s(),
+              chain_tail_s_ + (is_chain_contended() ? kContentionSolveCount * fine_solve_s_ : 0));
   const bool is_contended =
       segment_gang_count_ == 0 &&
       share_.task_slot_count + 1 < requests_.slots_per_solve * requests_.tasks.max_count;
@@ -178,15 +209,27 @@ void RunModel::advance(double start_time_s, double interval_s) {
               task_tail_s_ + (is_contended ? kContentionSolveCount * task_cost_s_ : 0));
 }
 
-double RunModel::estimate_efficiency(double gang_size) const {
-  return estimate_gang_efficiency(gang_size, fine_step_s_, is_chain_coarse_);
+double RunModel::estimate_efficiency(double gang_size, bool is_coarse) const {
+  const double size = std::max(gang_size, 1.0);
+  const double network_s = size > slots_per_host_ ? kNetworkTimePerStepS : 0;
+  return 1 / (1 / estimate_gang_efficiency(size, fine_step_s_, is_coarse) +
+              kGangWaitShare * (1 - 1 / size) + (size - 1) * network_s / fine_step_s_);
+}
+
+bool RunModel::is_chain_contended() const {
+  return requests_.is_chain_unsplit && !is_chain_coarse_ &&
+         share_.chain_slot_count < kFullShare * requests_.slots_per_solve;
 }
 
 double RunModel::get_chain_cost_s() const {
   // A gang works while its outputs are transferred. A chain of single solves waits for them.
-  if (requests_.is_chain_unsplit) return unsplit_chain_cost_s_ + chain_transfer_s_;
-  return std::max(unsplit_chain_cost_s_ / estimate_efficiency(share_.chain_slot_count),
-                  chain_transfer_s_ * share_.chain_slot_count);
+  if (requests_.is_chain_unsplit) {
+    const bool is_fragmented = requests_.slots_per_solve > 1 && is_chain_contended();
+    return (unsplit_chain_cost_s_ + chain_transfer_s_) * (1 + is_fragmented * kFragmentationShare);
+  }
+  return std::max(
+      unsplit_chain_cost_s_ / estimate_efficiency(share_.chain_slot_count, is_chain_coarse_),
+      chain_transfer_s_ * share_.chain_slot_count);
 }
 
 double RunModel::get_chain_time_s() const {
@@ -196,8 +239,8 @@ double RunModel::get_chain_time_s() const {
 
 double RunModel::get_task_cost_s() const {
   if (segment_gang_count_ == 0) return task_cost_s_;
-  return task_cost_s_ / estimate_gang_efficiency(share_.segment_slot_count / segment_gang_count_,
-                                                 fine_step_s_, /*is_coarse=*/false);
+  return task_cost_s_ /
+         estimate_efficiency(share_.segment_slot_count / segment_gang_count_, /*is_coarse=*/false);
 }
 
 double RunModel::get_task_time_s() const {

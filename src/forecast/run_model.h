@@ -19,8 +19,8 @@ class RunModel {
 
   bool has_work() const { return chain_work_ > 0 || task_work_ > 0; }
   // For compute_slot_shares. Its work includes the slot time that is lost at the present share.
-  RunRequests make_requests() const;
-  void set_share(const SlotShare& share) { share_ = share; }
+  RunRequests make_requests(double time_s = 0) const;
+  void set_share(const SlotShare& share);
   // Until the chain or the ordinary tasks end at the present share; infinite without a share.
   double get_time_to_next_event_s() const;
   // Works at the present share from `start_time_s` on.
@@ -29,7 +29,9 @@ class RunModel {
   double get_finish_time_s() const { return finish_time_s_; }
 
  private:
-  double estimate_efficiency(double gang_size) const;
+  double estimate_efficiency(double gang_size, bool is_coarse) const;
+  // Whether the chain is one sequence of plain solves, which sometimes waits for its slots.
+  bool is_chain_contended() const;
   // The slot time that one fine solve's worth of chain work takes at the present share.
   double get_chain_cost_s() const;
   double get_chain_time_s() const;
@@ -39,6 +41,8 @@ class RunModel {
   RunRequests requests_;
   double fine_solve_s_;
   double fine_step_s_;
+  double copy_count_;
+  double slots_per_host_;
   bool is_chain_coarse_ = false;
   int segment_gang_count_ = 0;  // 0 if the solves beside the chain are plain tasks.
   // In fine solves.
@@ -51,7 +55,7 @@ class RunModel {
   // How long the run lasts after either kind of work has ended.
   double chain_tail_s_ = 0;
   double task_tail_s_ = 0;
-  SlotShare share_;
+  SlotShare share_;  // Of one copy.
   double finish_time_s_ = 0;
 };
 

@@ -62,6 +62,9 @@ class Night {
         traffic_meter_.record_message(message, loop_.get_time());
       });
     }
+    cluster_.set_task_observer([this](const TaskStart& start) { record_task_start(start); });
+    result_.planned_s = get_makespan_s(plan_jobs(jobs_));
+    if (options_.deadline_slack > 0) assign_deadlines();
     for (size_t index = 0; index < jobs_.size(); ++index) schedule_submission(index);
     fleet_.start_night(get_serial_work_s());
     wait_for_runs();
@@ -79,7 +82,49 @@ class Night {
 
  private:
   double get_elapsed_s() const { return to_seconds(loop_.get_time() - start_time_); }
-  double get_serial_work_s() const { return jobs_.size() * options_.slice_count * solve_s_; }
+  int64_t get_wall_time_ms() { return cluster_.get_nodes().front().get_wall_time_ms(); }
+
+  double get_serial_work_s() const {
+    double work_s = 0;
+    for (const pb::Job& job : jobs_) {
+      work_s += 1e-6 * job.step_cost_us() * options_.step_count *
+                std::max(job.problem().slots_per_solve(), 1);
+    }
+    return work_s;
+  }
+
+  std::vector<RunForecast> plan_jobs(std::span<const pb::Job> jobs) {
+    std::vector<ForecastInput> inputs;
+    for (const pb::Job& job : jobs) {
+      const double step_s = 1e-6 * job.step_cost_us();
+      inputs.push_back({.job = job, .sample = SolverSample{step_s, step_s}});
+    }
+    const int slot_count = std::max(fleet_.count_live_slots(), 1);
+    return compute_forecast(inputs, slot_count, cluster_.get_nodes().front().get_cost_snapshot());
+  }
+
+  // The runs of each quarter but the last are due when they and the earlier ones are planned to
+  // end.
+  void assign_deadlines() {
+    constexpr size_t kGroupCount = 4;
+    const size_t group_size = (jobs_.size() + kGroupCount - 1) / kGroupCount;
+    for (size_t group_index = 0; group_index + 1 < kGroupCount; ++group_index) {
+      const std::span jobs =
+          std::span(jobs_).first(std::min((group_index + 1) * group_size, jobs_.size()));
+      const double time_s = (1 + options_.deadline_slack) * get_makespan_s(plan_jobs(jobs));
+      for (pb::Job& job : jobs) {
+        if (job.deadline_at_ms() == 0)
+          job.set_deadline_at_ms(get_wall_time_ms() + std::llround(1e3 * time_s));
+      }
+    }
+  }
+
+  void record_task_start(const TaskStart& start) {
+    if (start.task.kind() != pb::TASK_KIND_FINE) return;
+    int& node_index = node_indexes_.try_emplace(start.run_id, start.node_index).first->second;
+    move_count_ += std::exchange(node_index, start.node_index) != start.node_index;
+    result_.move_share = static_cast<double>(move_count_) / ++solve_count_;
+  }
 
   ClusterOptions make_cluster_options() const {
     ClusterOptions options{.seed = options_.seed, .log_file = options_.log_file};
@@ -104,6 +149,8 @@ class Night {
     const double delay_s = std::cmp_equal(index, options_.run_count) ? options_.event_time_s : 0;
     cluster_.set_model_costs(job.name(), make_model_costs(options_));
     result_.runs.push_back({.name = job.name(), .submission_time_s = delay_s});
+    if (job.deadline_at_ms() > 0)
+      result_.runs.back().deadline_s = 1e-3 * (job.deadline_at_ms() - get_wall_time_ms());
     loop_.schedule(from_seconds(delay_s), [this, index, &job] {
       cluster_.retry_request(
           make_submit_request(job.name(), job),
@@ -265,7 +312,7 @@ class Night {
   }
 
   const NightOptions& options_;
-  const std::vector<pb::Job>& jobs_;
+  std::vector<pb::Job> jobs_;
   double size_scale_;
   double solve_s_;
   double sample_interval_s_ = std::min(solve_s_ / kSamplesPerSolve, kMaxSampleIntervalS);
@@ -274,6 +321,9 @@ class Night {
   NightFleet fleet_;
   Instant start_time_{0};
   size_t complete_count_ = 0;
+  std::map<std::string, int> node_indexes_;  // Of the latest fine solve, by run ID.
+  int solve_count_ = 0;
+  int move_count_ = 0;
   double progress_time_s_ = 0;
   std::vector<pb::RunStatus> statuses_{jobs_.size()};
   std::vector<double> work_samples_s_;

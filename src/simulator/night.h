@@ -29,6 +29,10 @@ struct NightOptions {
   int slice_count = 512;
   double tolerance = 1e-3;
   bool is_splitting_disabled = false;
+  std::vector<int> slots_per_solve{1};  // The runs take them in turn.
+  double cost_spread = 1;               // The runs' step costs are log-uniform over this ratio.
+  // If positive, each run has a deadline that leaves this share of slack, see assign_deadlines.
+  double deadline_slack = 0;
   int first_model_seed = 1;
   double step_cost_us = 540000;
 
@@ -91,6 +95,7 @@ struct NightRun {
   double submission_time_s = 0;
   double duration_s = 0;
   double work_ratio = 0;
+  double deadline_s = 0;  // 0 for none.
 };
 
 struct NightResult {
@@ -98,6 +103,8 @@ struct NightResult {
   double makespan_s = 0;
   double live_floor_s = 0;  // The time in which the live slots could do the runs' serial work.
   int replacement_count = 0;
+  double move_share = 0;  // Of the fine solves, those on another node than the run's previous one.
+  double planned_s = 0;   // The makespan that `plan` predicts, from exact samples.
   double work_ratio = 0;  // The mean over the runs.
   // The certified work, and all work that was done, as shares of the live capacity.
   double utilization = 0;

@@ -82,7 +82,8 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
                         : fmt::format("{}-{}", is_drawn ? "basin" : case_name, model_seed));
   job.set_owner(fmt::format("analyst-{}", run_index % kOwnerCount));
   job.set_priority(is_added ? options.added_priority : pb::PRIORITY_NORMAL);
-  job.set_step_cost_us(options.step_cost_us);
+  const double cost_exponent = Random(model_seed).draw_fraction() - 0.5;
+  job.set_step_cost_us(options.step_cost_us * std::pow(options.cost_spread, cost_exponent));
   pb::Problem& problem = *job.mutable_problem();
   problem.set_step_count(options.step_count);
   problem.set_slice_count(options.slice_count);
@@ -99,6 +100,10 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
   const auto model = ModelInstance::create(ocean_heat::get_model(), problem, {});
   RETURN_IF_ERROR(model);
   RETURN_IF_ERROR(complete_problem(**model, problem));
+  if (const int count = options.slots_per_solve[run_index % options.slots_per_solve.size()];
+      count > 1) {
+    problem.set_slots_per_solve(count);
+  }
   if (is_drawn && run_index % kRunsPerInput == 0) add_input(job);
   return job;
 }

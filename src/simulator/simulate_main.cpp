@@ -77,6 +77,17 @@ int run_night_command(const NightOptions& options) {
     fmt::print("{} nodes replaced, peak disk of a compute node {:.0f} MB\n",
                night->replacement_count, night->peak_compute_disk_mb);
   }
+  fmt::print("planned {:.3f} h, plan / makespan {:.3f}, moved solves {:.3f}\n",
+             night->planned_s / kHourS, night->planned_s / night->makespan_s, night->move_share);
+  if (options.deadline_slack > 0) {
+    std::vector<double> ratios;
+    for (const NightRun& run : night->runs) {
+      if (run.deadline_s > 0) ratios.push_back(run.duration_s / run.deadline_s);
+    }
+    fmt::print("{} of {} deadlines missed, largest duration / deadline {:.3f}\n",
+               std::ranges::count_if(ratios, [](double ratio) { return ratio > 1; }), ratios.size(),
+               std::ranges::max(ratios));
+  }
   fmt::print("live floor {:.3f} h, makespan / live floor {:.3f}\n", night->live_floor_s / kHourS,
              night->makespan_s / night->live_floor_s);
   fmt::print("makespan {:.3f} h, W {:.3f}, utilization {:.3f}, busy {:.3f}\n",
@@ -116,6 +127,14 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
   command.add_option("--slices", options.slice_count);
   command.add_option("--tolerance", options.tolerance);
   command.add_flag("--no-splitting", options.is_splitting_disabled, "Time parallelism alone");
+  command.add_option("--slots-per-solve", options.slots_per_solve, "The runs take these in turn")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 1024))
+      ->needs("--no-splitting");
+  command.add_option("--cost-spread", options.cost_spread, "Costliest / cheapest run")
+      ->check(CLI::Range(1.0, 1000.0));
+  command.add_option("--deadline-slack", options.deadline_slack, "Gives 3 of 4 runs deadlines")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--first-model-seed", options.first_model_seed);
   command.add_option("--step-cost-us", options.step_cost_us)->check(CLI::PositiveNumber);
   command.add_option("--urgent", options.added_schedule, "Add an urgent run with this schedule")

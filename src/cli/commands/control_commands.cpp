@@ -58,6 +58,8 @@ struct UpdateCommand {
     return runs.apply_operation(
         [&](const RemoteRun& run) { return run.update(*change); },
         [](const json& status) {
+          print_warnings(status.at("name").get<std::string>(),
+                         status.value("warnings", json::array()));
           print_result(status, format_run_summary(status) + "; " + format_run_settings(status));
         });
   }

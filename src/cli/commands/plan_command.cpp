@@ -41,6 +41,10 @@ std::string format_plan(const json& plan) {
       scheme_lines += fmt::format("\n{}: {}", job.at("name").get<std::string>(),
                                   summarize_scheme(job["scheme"]));
     }
+    if (job.contains("deadline_at_ms")) {
+      scheme_lines +=
+          fmt::format("\n{}: {}", job.at("name").get<std::string>(), format_deadline_slack(job));
+    }
     rows.push_back({job.at("name"), fmt::format("{:.2f}", job.at("work_ratio").get<double>()),
                     format_size(job.at("storage_bytes")), format_size(job.at("kept_bytes")),
                     format_optional_duration(job, "serial_duration_s"),
@@ -115,7 +119,9 @@ struct PlanCommand {
     }
     if (!deadline.empty()) RETURN_IF_ERROR(check_deadline(*deadline_s * 1000, *plan));
     print_result(*plan, format_plan(*plan));
-    return plan->value("meets_deadline", true) ? ExitCode::kSuccess : ExitCode::kFailure;
+    const auto is_late = [](const json& object) { return !object.value("meets_deadline", true); };
+    return is_late(*plan) || std::ranges::any_of(plan->at("jobs"), is_late) ? ExitCode::kFailure
+                                                                            : ExitCode::kSuccess;
   }
 };
 

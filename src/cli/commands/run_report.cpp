@@ -207,8 +207,7 @@ std::string format_run_state(const json& status) {
 
 std::string format_run_settings(const json& status) {
   std::string text = "priority " + status.at("priority").get<std::string>();
-  if (status.contains("deadline_at_ms"))
-    text += ", deadline " + format_time(status["deadline_at_ms"]);
+  if (status.contains("deadline_at_ms")) text += ", " + format_deadline_slack(status);
   if (status.contains("retention_days"))
     text +=
         fmt::format(", kept for {:g} days after its end", status["retention_days"].get<double>());

@@ -27,6 +27,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kSubmissionThreadCount = 8;
+constexpr size_t kMaxSingleNodeBatchSize = 256;
 constexpr int kMaxSampledNodeCount = 16;
 constexpr int64_t kMaxSampleUploadBytes = int64_t{256} << 20;
 constexpr int kMaxRequestIdDrawCount = 8;
@@ -315,10 +316,15 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given
     }
     const std::optional<json>& submitted_status = jobs[index].submitted_status;
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
-    Result<json> status = submitted_status
-                              ? Result<json>(*submitted_status)
-                              : post_with_blobs(client, "/v1/runs", body, jobs.subspan(index, 1),
-                                                uploading_indexes[index] % kSubmissionThreadCount);
+    // However, a node checks a deadline against the other nodes' runs only a second after them.
+    const bool has_fixed_node =
+        jobs[index].job.deadline_at_ms() > 0 && jobs.size() <= kMaxSingleNodeBatchSize;
+    Result<json> status =
+        submitted_status
+            ? Result<json>(*submitted_status)
+            : post_with_blobs(
+                  client, "/v1/runs", body, jobs.subspan(index, 1),
+                  has_fixed_node ? 0 : uploading_indexes[index] % kSubmissionThreadCount);
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;

@@ -108,6 +108,16 @@ std::string format_size(double size_bytes) {
   return fmt::format("{:.1f} GB", size_bytes / 1e9);
 }
 
+std::string format_deadline_slack(const nlohmann::json& run) {
+  std::string text = "deadline " + format_time(run.at("deadline_at_ms"));
+  if (run.contains("slack_s")) {
+    const double slack_s = run["slack_s"];
+    text += slack_s >= 0 ? ", slack " : ", MISSED by ";
+    text += format_duration(std::abs(slack_s));
+  }
+  return run.value("deadline_accepted", true) ? text : text + " (infeasible when it was set)";
+}
+
 std::string format_time(int64_t unix_time_ms) {
   return fmt::format("{:%Y-%m-%d %H:%M:%S %Z}", fmt::localtime(unix_time_ms / 1000));
 }

@@ -33,5 +33,7 @@ std::string format_duration(double duration_s);
 std::string format_size(double size_bytes);
 // In the local time zone.
 std::string format_time(int64_t unix_time_ms);
+// The deadline and the slack of a run's status or a planned job, which has deadline_at_ms.
+std::string format_deadline_slack(const nlohmann::json& run);
 
 }  // namespace parareal::cli

@@ -30,18 +30,13 @@ std::optional<SortKey> parse_cursor(std::string_view cursor) {
   return SortKey(time_ms, cursor.substr(1));
 }
 
-using OmittedGroups =
-    std::map<std::tuple<pb::Priority, int64_t, bool>, pb::QueueStatus::OmittedGroup>;
+using OmittedGroups = std::map<Precedence, pb::QueueStatus::OmittedGroup>;
 
 void add_omitted_run(const pb::RunSummary& summary, const pb::RunIndexEntry& entry,
                      OmittedGroups& groups) {
-  const pb::Priority priority = get_priority(summary, entry);
-  const int64_t deadline_at_ms = get_deadline_at_ms(summary, entry);
-  const bool is_infeasible = is_deadline_infeasible(summary, entry);
-  pb::QueueStatus::OmittedGroup& group = groups[{priority, deadline_at_ms, is_infeasible}];
-  group.set_priority(priority);
-  group.set_deadline_at_ms(deadline_at_ms);
-  group.set_is_deadline_infeasible(is_infeasible);
+  const Precedence precedence = get_precedence(summary, entry);
+  pb::QueueStatus::OmittedGroup& group = groups[precedence];
+  set_precedence(precedence, group);
   group.set_run_count(group.run_count() + 1);
   group.set_nominal_work(group.nominal_work() + entry.nominal_work());
 }
@@ -69,8 +64,7 @@ pb::RunStatus make_brief_status(const Membership& membership, const Row& row) {
   status.set_run_id(summary.run_id());
   status.set_name(entry.name());
   status.set_owner(entry.owner());
-  status.set_priority(get_priority(summary, entry));
-  status.set_deadline_at_ms(get_deadline_at_ms(summary, entry));
+  set_precedence(get_precedence(summary, entry), status);
   status.set_submitted_at_ms(entry.submitted_at_ms());
   status.set_predecessor_run_id(entry.predecessor_run_id());
   status.set_state(is_record_lost(membership, summary) ? pb::RUN_STATE_FAILED : summary.state());

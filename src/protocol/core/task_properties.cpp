@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-namespace parareal {
+#include "scheme/selection/method.h"
+#include "scheme/selection/model_id.h"
 
-int get_priority_rank(pb::Priority priority) {
-  return 1 - (priority == pb::PRIORITY_URGENT) + (priority == pb::PRIORITY_LOW);
-}
+namespace parareal {
 
 int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index) {
   const pb::Problem& problem = job.problem();
@@ -15,6 +14,13 @@ int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index)
                           std::ranges::count(problem.split_solver_indexes(), solver_index) > 0);
   const int count = can_split ? std::max<int>(problem.max_tile_count(), 1) : 1;
   return job.max_gang_size() > 0 ? std::min<int>(count, job.max_gang_size()) : count;
+}
+
+bool is_resident(const pb::Job& job) {
+  const pb::Problem& problem = job.problem();
+  return (problem.slots_per_solve() > 1 || has_command_model(problem)) &&
+         get_method(problem) == Method::kSequential &&
+         get_max_split_count(job, pb::TASK_KIND_FINE, 0) == 1;
 }
 
 bool has_split_chain(const pb::Job& job) {

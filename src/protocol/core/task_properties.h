@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "protocol/core/precedence.h"
 #include "protocol/job.pb.h"
 
 namespace parareal {
@@ -16,11 +17,10 @@ inline bool is_arithmetic(const pb::Task& task) {
          task.kind() != pb::TASK_KIND_REDUCED_DEFECT;
 }
 
-// 0 for the most urgent priority.
-int get_priority_rank(pb::Priority priority);
-
 // The most slots over which a task of this kind and solver can be split.
 int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index);
+// Whether the job's solves form one sequence of wide or external tasks, which stays on a node.
+bool is_resident(const pb::Job& job);
 // Whether a gang can shorten the job's sequential solves.
 bool has_split_chain(const pb::Job& job);
 

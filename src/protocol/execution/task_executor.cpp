@@ -170,8 +170,8 @@ void TaskExecution::describe_phase(Activity& activity) const {
   if (is_gang_queued && !executor_.blobs.contains(request_.task.inputs(0).digest())) return;
   if (task ? task->is_waiting_for_slot() && answer_.gang_size == 0 : is_gang_queued) {
     activity.set_phase(Activity::PHASE_QUEUED);
-    activity.set_blocking_run_id(
-        executor_.ledger.find_blocking_run(request_.run->get_id(), request_.run->get_priority()));
+    activity.set_blocking_run_id(executor_.ledger.find_blocking_run(
+        request_.run->get_id(), request_.run->get_precedence().get_rank()));
   } else {
     activity.set_phase(!has_gang_ && task->is_chain() ? Activity::PHASE_CORRECTING
                                                       : Activity::PHASE_SOLVING);

@@ -23,7 +23,7 @@ DemandPublisher::DemandPublisher(const Runtime& runtime, SlotLedger& ledger, con
   *demand_.mutable_role() = key.get_role();
   demand_.set_leader_name(runtime.get_name());
   demand_.set_claim_slice_index(slice_index);
-  demand_.set_priority(run.get_priority());
+  set_precedence(run.get_precedence(), demand_);
   demand_.set_owner_hash(compute_short_hash(run.get_job()->owner()));
 }
 
@@ -40,7 +40,7 @@ void DemandPublisher::publish_changes() {
       demand_.member_node_hashes_size() < published_.member_node_hashes_size();
   // Any node may have an urgent plain task to offer to the released slot.
   const bool is_urgent =
-      must_spread_at_once() || (has_released && ledger_.has_priority_above(demand_.priority()));
+      must_spread_at_once() || (has_released && ledger_.has_rank_above(get_rank(demand_)));
   const bool has_changed =
       demand_.max_gang_size() != published_.max_gang_size() ||
       (demand_.fine_solve_us() > 0) != (published_.fine_solve_us() > 0) ||
@@ -66,7 +66,7 @@ void DemandPublisher::publish_changes() {
 // Other gangs should make room at once for a gang that starts, and for an urgent one that grows.
 bool DemandPublisher::must_spread_at_once() const {
   return (published_at_ == kDistantPast ? key_.is_chain()
-                                        : demand_.priority() != published_.priority()) ||
+                                        : get_precedence(demand_) != get_precedence(published_)) ||
          demand_.has_failure() != published_.has_failure() ||
          demand_.has_resignation() != published_.has_resignation() ||
          demand_.unsplit_end_index() != published_.unsplit_end_index() ||

@@ -226,8 +226,8 @@ void GangLeader::advance_gang() {
   const int slot_count = concession_.limit_grant(grant);
   const bool must_shrink_now =
       concession_.must_shrink() ||
-      (is_reclaimed ? ledger.has_priority_above(demand_.priority())
-                    : is_above_grant && ledger.has_unmet_grant_above(demand_.priority()));
+      (is_reclaimed ? ledger.has_rank_above(get_rank(demand_))
+                    : is_above_grant && ledger.has_unmet_grant_above(get_rank(demand_)));
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
   if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input())
     unblocked_at_ = runtime.get_time();
@@ -400,13 +400,13 @@ void GangLeader::update_demand() {
   const bool expects_task =
       next_slice_index_ < get_end_index() && !runtime.has_elapsed(busy_at_, kIdleTimeout);
   const bool is_busy = busy_at_ == runtime.get_time() || expects_task;
-  demand_.set_priority(run_->get_priority());
+  set_precedence(run_->get_precedence(), demand_);
   if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();
   if (key_.is_chain()) {
     progress_.saved_count = run_->get_progress().saved_count();
     estimate_remaining_work(*run_->get_job(), progress_, demand_);
     const std::optional<int> reported_count =
-        services_.ledger.needs_task_reports(*run_->get_job(), run_->get_priority())
+        services_.ledger.needs_task_reports(*run_->get_job(), get_rank(demand_))
             ? std::optional(services_.loads.count_tasks(compute_short_hash(key_.run_id)))
             : std::nullopt;
     demand_.set_open_task_count(

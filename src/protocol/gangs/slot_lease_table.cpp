@@ -123,9 +123,7 @@ bool SlotLeaseTable::can_run_elsewhere(const ScheduledTask& task) const {
 }
 
 std::set<GangMemberId> SlotLeaseTable::choose_reclaimed_members() const {
-  const auto get_rank = [](const ScheduledTask* task) {
-    return get_priority_rank(task->get_priority());
-  };
+  const auto get_rank = [](const ScheduledTask* task) { return task->get_rank(); };
   const int unreserved_count = scheduler_.get_unreserved_slot_count();
   const ScheduledTask* waiting_task = nullptr;
   std::vector<const ScheduledTask*> members;

@@ -9,6 +9,8 @@ namespace {
 
 // Each task multiplies the weight of the earlier ones by this factor.
 constexpr double kDecayFactor = 0.9;
+// A task counts as at most this many times the mean, since an outage predicts no later task.
+constexpr double kMaxCostFactor = 2;
 // The open slices of a run that accepts them one by one are half done on average.
 constexpr double kOpenSliceProgress = 0.5;
 
@@ -34,7 +36,10 @@ void UsageMeter::record_gang_task(double work, const GangTiming& timing, Instant
   const auto update_mean = [&](double mean, double value) {
     return std::lerp(mean, value, work / recent_work_);
   };
-  usage_.set_slot_us_per_work(update_mean(usage_.slot_us_per_work(), slot_us / work));
+  const double max_cost_us =
+      usage_.task_count() > 2 ? kMaxCostFactor * usage_.slot_us_per_work() : HUGE_VAL;
+  usage_.set_slot_us_per_work(
+      update_mean(usage_.slot_us_per_work(), std::min(slot_us / work, max_cost_us)));
   usage_.set_mean_size(update_mean(usage_.mean_size(), gang_size_));
 }
 

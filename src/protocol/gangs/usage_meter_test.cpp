@@ -26,6 +26,14 @@ TEST(UsageMeterTest, WasteIsHeldSlotTimeWithoutComputationAndSurvivesATakeover) 
   EXPECT_FLOAT_EQ(usage.mean_size(), 4);
 }
 
+TEST(UsageMeterTest, OutageHardlyRaisesTheExpectedCostOfATask) {
+  UsageMeter meter({}, 0s);
+  meter.set_slot_counts(1, 0, 0s);
+  for (int index = 1; index <= 20; ++index) meter.record_gang_task(1, {1s, {{1, 1s}}}, index * 1s);
+  meter.record_gang_task(1, {1s, {{1, 1s}}}, 60s);
+  EXPECT_LT(read_demand(meter).gang_usage().slot_us_per_work(), 1.15e6);
+}
+
 TEST(UsageMeterTest, UnsavedWorkGrowsOnlyWithSlotsAndShrinksAsSlicesAreSaved) {
   UsageMeter meter({}, 0s);
   meter.set_slot_counts(0, 8, 1000s);

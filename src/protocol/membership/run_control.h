@@ -4,18 +4,19 @@
 
 #include <cstdint>
 
+#include "protocol/core/precedence.h"
 #include "protocol/state.pb.h"
 
 namespace parareal {
 
-inline pb::Priority get_priority(const pb::RunSummary& summary, const pb::Job& job) {
-  return summary.control().has_priority() ? summary.control().priority() : job.priority();
-}
-
-// 0 if the run has no deadline.
-inline int64_t get_deadline_at_ms(const pb::RunSummary& summary, const pb::Job& job) {
-  return summary.control().has_deadline_at_ms() ? summary.control().deadline_at_ms()
-                                                : job.deadline_at_ms();
+// `job` is a Job or a RunIndexEntry.
+template <typename Message>
+Precedence get_precedence(const pb::RunSummary& summary, const Message& job) {
+  const pb::RunControl& control = summary.control();
+  Precedence precedence = get_precedence(job);
+  if (control.has_priority()) precedence.priority = control.priority();
+  if (!control.has_deadline_at_ms()) return precedence;
+  return {precedence.priority, control.deadline_at_ms(), control.is_deadline_infeasible()};
 }
 
 // 0 keeps the run until it is deleted.
@@ -32,8 +33,7 @@ inline bool is_held(const pb::RunSummary& summary) {
 // With every field present.
 inline pb::RunControl get_run_control(const pb::RunSummary& summary, const pb::Job& job) {
   pb::RunControl control = summary.control();
-  control.set_priority(get_priority(summary, job));
-  control.set_deadline_at_ms(get_deadline_at_ms(summary, job));
+  set_precedence(get_precedence(summary, job), control);
   control.set_retention_days(get_retention_days(summary, job));
   control.set_is_held(is_held(summary));
   return control;

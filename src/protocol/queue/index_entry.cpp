@@ -66,19 +66,6 @@ void update_index_entry(pb::Register& value) {
   entry.set_nominal_work(static_cast<float>(compute_nominal_work(job)));
 }
 
-pb::Priority get_priority(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
-  return summary.control().has_priority() ? summary.control().priority() : entry.priority();
-}
-
-int64_t get_deadline_at_ms(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
-  return summary.control().has_deadline_at_ms() ? summary.control().deadline_at_ms()
-                                                : entry.deadline_at_ms();
-}
-
-bool is_deadline_infeasible(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
-  return entry.is_deadline_infeasible() && !summary.control().has_deadline_at_ms();
-}
-
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
   if (is_held(summary)) return "held";
   if (is_active(summary) && (summary.awaits_start() || entry.awaits_predecessor())) return "queued";

@@ -21,10 +21,6 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition);
 // Call it after each change of the register.
 void update_index_entry(pb::Register& value);
 
-// These apply the summary's RunControl to `entry`.
-pb::Priority get_priority(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
-int64_t get_deadline_at_ms(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
-bool is_deadline_infeasible(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
 
 // Does not check RunFilter.states.

@@ -188,15 +188,18 @@ void RunQueue::update() {
       if (summary.awaits_start()) blocked_indexes.push_back(index);
       continue;
     }
+    const Precedence precedence = get_precedence(summary, entry);
     candidates.push_back({.run_id = run_id,
                           .owner = entry.owner(),
-                          .priority_rank = get_priority_rank(get_priority(summary, entry)),
-                          .deadline_at_ms = get_deadline_at_ms(summary, entry),
-                          .is_deadline_infeasible = is_deadline_infeasible(summary, entry),
+                          .priority_rank = get_priority_rank(precedence.priority),
+                          .deadline_at_ms = precedence.deadline_at_ms,
+                          .is_deadline_infeasible = precedence.is_deadline_infeasible,
                           .submitted_at_ms = entry.submitted_at_ms(),
+                          .serial_time_ms = 1e-3 * entry.nominal_work(),
                           .is_started = !summary.awaits_start(),
                           .index = index});
   }
+  promote_long_runs(candidates, get_started_limit() / 2);
   sort_candidates(candidates);
   for (const StartCandidate& run : candidates) {
     if (!run.is_started) position_indexes_.push_back(run.index);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kMinStartedLimit = 32;
 constexpr int kPriorityCount = 3;
+constexpr double kLongRunShare = 0.25;
 
 using Urgency = std::tuple<int, bool, bool, int64_t>;
 
@@ -49,6 +50,23 @@ class StartBudget {
 
 int compute_started_limit(int solve_slot_count) {
   return std::clamp(kStartedRunsPerSlot * solve_slot_count, kMinStartedLimit, kMaxStartedRunCount);
+}
+
+void promote_long_runs(std::vector<StartCandidate>& candidates, int max_count) {
+  std::vector<StartCandidate*> long_runs;
+  for (StartCandidate& run : candidates) {
+    if (run.deadline_at_ms > 0 && !run.is_deadline_infeasible &&
+        run.serial_time_ms >
+            kLongRunShare * static_cast<double>(run.deadline_at_ms - run.submitted_at_ms)) {
+      long_runs.push_back(&run);
+    }
+  }
+  std::ranges::sort(long_runs, {}, [](const StartCandidate* run) {
+    return std::tuple(run->priority_rank,
+                      static_cast<double>(run->deadline_at_ms) - run->serial_time_ms, run->run_id);
+  });
+  long_runs.resize(std::min<size_t>(long_runs.size(), max_count));
+  for (StartCandidate* run : long_runs) run->deadline_at_ms = 1;
 }
 
 void sort_candidates(std::vector<StartCandidate>& candidates) {

@@ -19,6 +19,7 @@ struct StartCandidate {
   int64_t deadline_at_ms = 0;  // 0 for none.
   bool is_deadline_infeasible = false;
   int64_t submitted_at_ms = 0;
+  double serial_time_ms = 0;  // An estimate.
   bool is_started = false;
   int index = 0;  // For the caller.
   // Set by sort_candidates: the owner's earlier runs with this priority and deadline.
@@ -33,6 +34,10 @@ struct StartPool {
 
 // The limit on the started runs of a cluster with this many solve slots.
 int compute_started_limit(int solve_slot_count);
+
+// Gives the earliest deadline to at most `max_count` runs whose serial time is a large part of the
+// time until their own, those that must start first. More slots may not make up for a late start.
+void promote_long_runs(std::vector<StartCandidate>& candidates, int max_count);
 
 // Sorts by priority, then by deadline with the infeasible ones after the others, then by the owners
 // in turn, then by submission. An owner's started runs take its first turns.

@@ -22,6 +22,17 @@ RunIds select_runs(std::vector<StartCandidate> runs, int limit,
   });
 }
 
+TEST(StartOrderPromotionTest, LongRunGoesBeforeShortOnesWithEarlierDeadlines) {
+  std::vector<StartCandidate> runs{
+      {.run_id = "short", .owner = "", .deadline_at_ms = 1000, .serial_time_ms = 10},
+      {.run_id = "long", .owner = "", .deadline_at_ms = 2000, .serial_time_ms = 600},
+      {.run_id = "longest", .owner = "", .deadline_at_ms = 2000, .serial_time_ms = 1700}};
+  promote_long_runs(runs, /*max_count=*/1);
+  sort_candidates(runs);
+  EXPECT_EQ(runs[0].run_id, "longest");
+  EXPECT_EQ(runs[1].run_id, "short");
+}
+
 TEST(StartOrderTest, OrderIsPriorityThenDeadlineThenOwnerThenSubmission) {
   const std::vector<StartCandidate> runs{
       {.run_id = "low", .owner = "c", .priority_rank = 2, .deadline_at_ms = 1},

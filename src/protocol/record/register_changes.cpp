@@ -92,6 +92,9 @@ bool has_control_values(const pb::Register& value, const pb::RunControl& change)
   pb::RunControl merged = control;
   merged.MergeFrom(change);
   merged.set_version(control.version());
+  // A repeated request has its own forecast.
+  if (control.has_is_deadline_infeasible())
+    merged.set_is_deadline_infeasible(control.is_deadline_infeasible());
   return control.version() > change.version() &&
          merged.SerializeAsString() == control.SerializeAsString();
 }

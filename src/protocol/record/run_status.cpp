@@ -93,10 +93,7 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_run_id(value.summary().run_id());
   status.set_name(job.name());
   status.set_owner(job.owner());
-  status.set_priority(get_priority(value.summary(), job));
-  status.set_deadline_at_ms(get_deadline_at_ms(value.summary(), job));
-  status.set_is_deadline_infeasible(job.is_deadline_infeasible() &&
-                                    !value.summary().control().has_deadline_at_ms());
+  set_precedence(get_precedence(value.summary(), job), status);
   *status.mutable_control() = get_run_control(value.summary(), job);
   if (job.has_ensemble()) *status.mutable_ensemble() = job.ensemble();
   if (job.has_retry_source()) *status.mutable_retry_source() = job.retry_source();

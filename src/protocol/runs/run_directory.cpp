@@ -80,10 +80,10 @@ const Run::SliceNodes& Run::get_slice_nodes(int slice_index) {
   return entry->second;
 }
 
-pb::Priority Run::get_priority() const {
+Precedence Run::get_precedence() const {
   const pb::RunSummary* summary = context_.catalog.find(run_id_);
-  return summary ? parareal::get_priority(*summary, definition_->job())
-                 : definition_->job().priority();
+  return summary ? parareal::get_precedence(*summary, definition_->job())
+                 : parareal::get_precedence(definition_->job());
 }
 
 const std::string& Run::get_owner_name(int slice_index) {
@@ -243,6 +243,10 @@ void Run::merge_progress(const pb::RunProgress& progress) {
   progress_.set_first_solve_us(
       get_least_positive(progress_.first_solve_us(), progress.first_solve_us()));
   progress_.set_split_check_mask(progress_.split_check_mask() | progress.split_check_mask());
+  if (progress.resident_slice_index() > progress_.resident_slice_index()) {
+    progress_.set_resident_slice_index(progress.resident_slice_index());
+    progress_.set_resident_node_name(progress.resident_node_name());
+  }
   progress_.set_startup_us(std::max(progress_.startup_us(), progress.startup_us()));
   if (std::pair(progress.recent_saved_count(), progress.recent_solve_us()) >
       std::pair(progress_.recent_saved_count(), progress_.recent_solve_us())) {

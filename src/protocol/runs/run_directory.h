@@ -11,6 +11,7 @@
 #include "protocol/blobs/blob_exchange.h"
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/blobs/part_fetcher.h"
+#include "protocol/core/precedence.h"
 
 namespace parareal {
 
@@ -41,7 +42,7 @@ class Run {
   std::shared_ptr<const pb::Job> get_job() const { return {definition_, &definition_->job()}; }
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
   // The current one, which may differ from the job's.
-  pb::Priority get_priority() const;
+  Precedence get_precedence() const;
   const std::string& get_owner_name(int slice_index);
   const std::string& get_placed_name(int slice_index);
   int get_placed_node_count() const { return definition_->placement_size(); }

@@ -8,24 +8,23 @@
 namespace parareal {
 namespace {
 
-constexpr int kClassCountPerPriority = 3;
 // A chain solve preempts another of its class if its critical path is this many times longer.
 constexpr double kChainPreemptionMargin = 1.05;
 
 bool is_chain_class(TaskClass task_class) {
-  return task_class == TaskClass::kUrgentChain || task_class == TaskClass::kChain ||
-         task_class == TaskClass::kLowChain;
+  const int offset = static_cast<int>(task_class) - static_cast<int>(TaskClass::kChain);
+  return task_class != TaskClass::kSpare && offset % kClassCountPerRank == 0;
 }
 
 }  // namespace
 
-TaskClass apply_priority(TaskClass task_class, pb::Priority priority) {
-  return TaskClass(static_cast<int>(task_class) +
-                   kClassCountPerPriority * (get_priority_rank(priority) - 1));
+TaskClass apply_rank(TaskClass task_class, int rank) {
+  return TaskClass(static_cast<int>(task_class) + kClassCountPerRank * rank);
 }
 
 bool can_preempt(const PriorityKey& waiting, const PriorityKey& running) {
   if (waiting.task_class != running.task_class) return waiting.task_class < running.task_class;
+  if (waiting.latest_start_ms < running.yield_limit_ms) return true;
   return is_chain_class(waiting.task_class) && waiting < running &&
          waiting.deadline_us < kChainPreemptionMargin * running.deadline_us;
 }

@@ -6,37 +6,40 @@
 #include <vector>
 
 #include "protocol/core/environment.h"
+#include "protocol/core/precedence.h"
 
 namespace parareal {
 
-// A task preempts those of a later class. The numbers are part of the wire format.
+inline constexpr int kClassCountPerRank = 3;
+
+// A task preempts those of a later class. The numbers are part of the wire format. Each rank of
+// Precedence has a kChain, a kSolve and a kUnmeasured; the enumerators are those of rank 0.
 enum class TaskClass {
   kGangMember = 1,  // It is never suspended. Until it has a slot, it ranks as a solve.
-  // A task is unmeasured if it is long and its run has no timing yet. It may be hung, so it shares
-  // its slot, but with no task of a lower priority.
-  kUrgentChain,
-  kUrgentSolve,
-  kUrgentUnmeasured,
   kChain,
   kSolve,
+  // A task is unmeasured if it is long and its run has no timing yet. It may be hung, so it shares
+  // its slot, but with no task of a later rank.
   kUnmeasured,
-  kLowChain,
-  kLowSolve,
-  kLowUnmeasured,
-  kSpare,  // Hedges and repairs, and very late tasks for half of the time.
+  // Hedges and repairs, and very late tasks for half of the time.
+  kSpare = kChain + kClassCountPerRank * kRankCount,
 };
 
-// `task_class` is that of a task of normal priority.
-TaskClass apply_priority(TaskClass task_class, pb::Priority priority);
+// `task_class` is that of a task of rank 0.
+TaskClass apply_rank(TaskClass task_class, int rank);
 
 // The task with the lowest key gets a slot first.
 struct PriorityKey {
   TaskClass task_class = TaskClass::kSolve;
   bool is_unstarted_solve = true;
+  // The Unix time by which the task must start for its run's deadline; 0 without one.
+  double latest_start_ms = 0;
   bool is_owner_over_share = false;
   // The negated critical path that remains after the task. Within a run this puts the slice nearest
   // the frontier first, and between runs it makes all finish together.
   double deadline_us = 0;
+  // With a deadline: the task yields its slots to one of its class that must start before this.
+  double yield_limit_ms = 0;
 
   std::partial_ordering operator<=>(const PriorityKey&) const = default;
 };

@@ -13,7 +13,10 @@ using testing::IsEmpty;
 
 TaskSnapshot make_waiting_task(TaskId task_id, TaskClass task_class, double critical_path_us = 100,
                                int slot_count = 1) {
-  return {task_id, {task_class, false, false, -critical_path_us}, slot_count, false};
+  return {task_id,
+          {.task_class = task_class, .is_unstarted_solve = false, .deadline_us = -critical_path_us},
+          slot_count,
+          false};
 }
 
 TaskSnapshot make_running_task(TaskId task_id, TaskClass task_class) {
@@ -33,8 +36,9 @@ TEST(PolicyTest, LongestCriticalPathStartsFirstUnlessItsOwnerIsOverItsShare) {
 TEST(PolicyTest, EveryUrgentTaskPreemptsEveryLowPriorityTask) {
   for (const TaskClass waiting : {TaskClass::kChain, TaskClass::kSolve, TaskClass::kUnmeasured}) {
     const std::vector tasks{
-        make_running_task(1, apply_priority(TaskClass::kChain, pb::PRIORITY_LOW)),
-        make_waiting_task(2, apply_priority(waiting, pb::PRIORITY_URGENT))};
+        make_running_task(1,
+                          apply_rank(TaskClass::kChain, Precedence{pb::PRIORITY_LOW}.get_rank())),
+        make_waiting_task(2, apply_rank(waiting, Precedence{pb::PRIORITY_URGENT}.get_rank()))};
     const SlotActions actions = choose_actions(tasks, 1);
     EXPECT_THAT(actions.suspended_ids, ElementsAre(1));
     EXPECT_THAT(actions.started_ids, ElementsAre(2));
@@ -66,21 +70,33 @@ TEST(PolicyTest, OnlyAStartedTaskPassesOneThatWaitsForMemory) {
 
 TEST(PolicyTest, TaskThatLacksMemoryPreemptsNothing) {
   std::vector tasks{make_running_task(1, TaskClass::kSolve),
-                    make_waiting_task(2, TaskClass::kUrgentChain)};
+                    make_waiting_task(2, TaskClass::kChain)};
   tasks[1].required_memory_bytes = 100;
   EXPECT_THAT(choose_actions(tasks, 1, /*free_memory_bytes=*/99).suspended_ids, IsEmpty());
 }
 
+TEST(PolicyTest, SolveWithADeadlinePreemptsItsClassOnlyIfItCannotWait) {
+  std::vector tasks{make_running_task(1, TaskClass::kSolve),
+                    make_waiting_task(2, TaskClass::kSolve)};
+  tasks[0].key.latest_start_ms = 9000;
+  tasks[0].key.yield_limit_ms = 2000;
+  tasks[1].key.latest_start_ms = 3000;
+  EXPECT_THAT(choose_actions(tasks, 1).suspended_ids, IsEmpty());
+  tasks[1].key.latest_start_ms = 1000;
+  EXPECT_THAT(choose_actions(tasks, 1).suspended_ids, ElementsAre(1));
+}
+
 TEST(PolicyTest, NothingPreemptsAGangMember) {
   const std::vector tasks{make_running_task(1, TaskClass::kGangMember),
-                          make_waiting_task(2, TaskClass::kUrgentChain)};
+                          make_waiting_task(2, TaskClass::kChain)};
   EXPECT_THAT(choose_actions(tasks, 1).started_ids, IsEmpty());
 }
 
 TEST(PolicyTest, WideTaskWaitsForAllItsSlotsAndIsNotPassed) {
-  std::vector tasks{
-      make_running_task(1, TaskClass::kLowSolve), make_waiting_task(2, TaskClass::kSolve, 200, 3),
-      make_waiting_task(3, TaskClass::kSolve), make_running_task(4, TaskClass::kSolve)};
+  std::vector tasks{make_running_task(1, apply_rank(TaskClass::kSolve, 8)),
+                    make_waiting_task(2, TaskClass::kSolve, 200, 3),
+                    make_waiting_task(3, TaskClass::kSolve),
+                    make_running_task(4, TaskClass::kSolve)};
   SlotActions actions = choose_actions(tasks, 3);
   EXPECT_THAT(actions.started_ids, IsEmpty());
   EXPECT_THAT(actions.suspended_ids, IsEmpty());
@@ -91,8 +107,8 @@ TEST(PolicyTest, WideTaskWaitsForAllItsSlotsAndIsNotPassed) {
 }
 
 TEST(PolicyTest, TaskWiderThanTheNodeBlocksNothing) {
-  const std::vector tasks{make_waiting_task(1, TaskClass::kUrgentSolve, 100, 3),
-                          make_waiting_task(2, TaskClass::kSolve)};
+  const std::vector tasks{make_waiting_task(1, TaskClass::kSolve, 100, 3),
+                          make_waiting_task(2, apply_rank(TaskClass::kSolve, 1))};
   EXPECT_THAT(choose_actions(tasks, 2).started_ids, ElementsAre(2));
 }
 

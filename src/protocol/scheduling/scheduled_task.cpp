@@ -46,22 +46,22 @@ double estimate_critical_work(const ScheduledTask& task) {
 
 // Only an urgent run may preempt solves on every node (journal/scheduling.md).
 bool ScheduledTask::is_chain() const {
-  return task.is_chain() && (run->get_priority() == pb::PRIORITY_URGENT ||
+  return task.is_chain() && (run->get_precedence().priority == pb::PRIORITY_URGENT ||
                              !is_parallel_coarse_solve(job->problem(), task));
 }
 
-pb::Priority ScheduledTask::get_priority() const {
-  return is_promoted_repair && run->get_priority() == pb::PRIORITY_LOW ? pb::PRIORITY_NORMAL
-                                                                       : run->get_priority();
+int ScheduledTask::get_rank() const {
+  const int rank = run->get_precedence().get_rank();
+  return is_promoted_repair ? std::min(rank, Precedence{.deadline_at_ms = 1}.get_rank()) : rank;
 }
 
 TaskClass ScheduledTask::get_class() const {
   if (is_member() && has_started()) return TaskClass::kGangMember;
   if (needs_idle_slot() || (must_yield && run->estimate_fine_solve_us() > 0))
     return TaskClass::kSpare;
-  if (must_yield) return apply_priority(TaskClass::kUnmeasured, run->get_priority());
-  return apply_priority(is_chain() || is_promoted_repair ? TaskClass::kChain : TaskClass::kSolve,
-                        get_priority());
+  if (must_yield) return apply_rank(TaskClass::kUnmeasured, run->get_precedence().get_rank());
+  return apply_rank(is_chain() || is_promoted_repair ? TaskClass::kChain : TaskClass::kSolve,
+                    get_rank());
 }
 
 int ScheduledTask::get_slot_count() const {

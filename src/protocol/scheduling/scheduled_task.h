@@ -69,6 +69,12 @@ struct ScheduledTask {
   // This node has since finished another fine solve of the model, so only this task is slow.
   bool is_probe_refuted = false;
 
+  // Of a resident run's solve that this node has queued unasked, until its owner claims it.
+  std::optional<Instant> claim_expiry_time;
+  // Of such a solve that has finished. Its state is kDelegated, so that it holds no slot.
+  std::optional<pb::TaskResult> unclaimed_result;
+
+  bool is_unclaimed() const { return claim_expiry_time.has_value(); }
   bool is_member() const { return member_id != 0; }
   // Whether the run's next saved slice, or an earlier one, needs the task.
   bool is_frontier() const {
@@ -82,8 +88,8 @@ struct ScheduledTask {
   // 0 for arithmetic.
   int get_slot_count() const;
   bool needs_idle_slot() const { return is_hedge || (is_repair && !is_promoted_repair); }
-  // The job's, but at least normal for a promoted repair.
-  pb::Priority get_priority() const;
+  // The run's, but a promoted repair ranks with the first runs of normal priority at least.
+  int get_rank() const;
   bool can_move() const { return is_stealable && !has_started() && push_count < kMaxPushCount; }
 
   // The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.

@@ -15,6 +15,10 @@ using State = ScheduledTask::State;
 // Of a queued solve, per fine solve of waiting. One that is older by half a solve is worth
 // stealing.
 constexpr double kPriorityGainPerSolve = 0.2;
+// Of the time until its deadline, a run without a timing is assumed to have this share to spare.
+constexpr double kUntimedWaitShare = 0.05;
+// A resident run leaves its slots to one whose remaining time is this many times longer.
+constexpr double kResidencyMargin = 1.1;
 // The queue delay on a node whose slots all belong to gangs.
 constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 // A repair waits this long for an idle slot. Promoted repairs then use this share of one slot's
@@ -30,6 +34,10 @@ Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
 
 TaskId Scheduler::submit(ScheduledTask task) {
   CHECK(task.run->has_definition(), "run_id={} has a task but no definition", task.run->get_id());
+  if (const TaskId task_id = find_unclaimed_solve(task.run->get_id(), task.task)) {
+    claim_solve(task_id, std::move(task));
+    return task_id;
+  }
   if (!task.job) task.job = task.run->get_job();
   const NodeConfig& config = context_.runtime.get_config();
   task.node_slot_count =
@@ -128,7 +136,7 @@ std::vector<uint32_t> Scheduler::list_task_run_hashes() const {
   for (const auto& [task_id, task] : tasks_) {
     // A delegated task is listed by its thief.
     if (!task.is_member() && !is_arithmetic(task.task) && task.state != State::kDelegated &&
-        ledger_.needs_task_reports(*task.job, task.run->get_priority())) {
+        ledger_.needs_task_reports(*task.job, task.run->get_precedence().get_rank())) {
       hashes.push_back(compute_short_hash(task.run->get_id()));
     }
   }
@@ -155,9 +163,11 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
     key.deadline_us = -std::numeric_limits<double>::infinity();
     return key;
   }
+  if (task.run->get_precedence().deadline_at_ms > 0) apply_deadline(task, key);
   key.is_owner_over_share = shares_.is_over_share(task.job->owner());
   if (!has_split_chain(*task.job)) {
-    key.deadline_us = -task.estimate_remaining_chain_us();
+    key.deadline_us =
+        -task.estimate_remaining_chain_us() * (task.is_unclaimed() ? kResidencyMargin : 1);
     return key;
   }
   // Gangs pace all such chains to end with the night, so the oldest of their solves goes first.
@@ -165,6 +175,23 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
   const double solve_count = age.count() / std::max(task.run->estimate_fine_solve_us(), 1.0);
   key.deadline_us = -ledger_.get_horizon_us() * (1 + kPriorityGainPerSolve * solve_count);
   return key;
+}
+
+void Scheduler::apply_deadline(const ScheduledTask& task, PriorityKey& key) const {
+  const auto now_ms = static_cast<double>(context_.runtime.get_environment().get_wall_time_ms());
+  const auto deadline_ms = static_cast<double>(task.run->get_precedence().deadline_at_ms);
+  // A run without a timing may have little time to spare.
+  if (task.run->estimate_fine_solve_us() == 0) {
+    key.latest_start_ms =
+        std::min(deadline_ms, now_ms + kUntimedWaitShare * (deadline_ms - now_ms));
+    return;
+  }
+  const double chain_ms =
+      has_split_chain(*task.job) ? 0 : 1e-3 * task.estimate_remaining_chain_us();
+  key.latest_start_ms = std::max(deadline_ms - chain_ms, 1.0);
+  const double time_ms = 1e-3 * get_solve_time_ratio() * task.estimate_time().count();
+  if (task.is_unclaimed()) key.latest_start_ms -= time_ms;
+  key.yield_limit_ms = std::min(now_ms + 2 * time_ms, key.latest_start_ms - 2 * time_ms);
 }
 
 Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
@@ -236,6 +263,12 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   if (result.failure().empty()) record_solve_time(task->second, result.work());
   task->second.earlier_active_time = task->second.get_active_time(context_.runtime.get_time());
   task->second.state = State::kQueued;
+  if (task->second.is_unclaimed()) {
+    task->second.state = State::kDelegated;
+    task->second.unclaimed_result = result;
+    return schedule_call_.request();
+  }
+  continue_run(task->second, result);
   finish(task_id, {.result = result, .thief_name = {}, .message = {}});
 }
 
@@ -278,6 +311,7 @@ void Scheduler::handle_tick(Duration pause) {
                     task.task.slice_index(), 1e-6 * active_time.count()));
   }
   for (const TaskId task_id : ended_probe_ids) cancel(task_id);
+  maintain_unclaimed_solves();
   promote_repair();
   schedule_call_.request();
 }
@@ -371,7 +405,13 @@ void Scheduler::occupy_slots(TaskId task_id) {
 }
 
 void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
-  const Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
+  Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
+  // The first solve of a command model includes the launches of its split check.
+  if (const double step_count = task.run->get_steps_per_slice();
+      has_command_model(task.job->problem()) && work > step_count + 1) {
+    time = std::max(limit_estimate(time.count() * step_count / work), Duration(1));
+    work = step_count;
+  }
   task.run->record_task_time(task.task, work, time, /*is_split=*/false);
   if (task.task.kind() != pb::TASK_KIND_FINE) return;
   const std::string model_id = get_model_id(task.run->get_problem());

@@ -18,7 +18,7 @@ class Scheduler {
   Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
             DeferredCall& schedule_call);
 
-  // The inputs of the task and of its job are in the store.
+  // The inputs of the task and of its job are in the store. Claims an equal, unclaimed solve.
   TaskId submit(ScheduledTask task);
   // Both do nothing for an unknown ID.
   void cancel(TaskId task_id);
@@ -44,6 +44,8 @@ class Scheduler {
 
   const std::map<TaskId, ScheduledTask>& get_tasks() const { return tasks_; }
   const ScheduledTask* find_task(TaskId task_id) const;
+  // Returns 0 unless this node has queued, started or finished `task` unasked.
+  TaskId find_unclaimed_solve(const std::string& run_id, const pb::Task& task) const;
   int get_running_count() const;
   int get_busy_slot_count() const;
   // As in pb::LoadSample.
@@ -75,7 +77,12 @@ class Scheduler {
   void handle_tick(Duration pause);
 
  private:
+  void apply_deadline(const ScheduledTask& task, PriorityKey& key) const;
   void finish(TaskId task_id, const TaskOutcome& outcome);
+  // Queues the solve that follows `finished`, if its run is resident.
+  void continue_run(const ScheduledTask& finished, const pb::TaskResult& result);
+  void claim_solve(TaskId task_id, ScheduledTask claim);
+  void maintain_unclaimed_solves();
   void promote_repair();
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;

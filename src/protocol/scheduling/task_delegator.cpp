@@ -17,6 +17,9 @@ constexpr Duration kMinDelegationCost = std::chrono::milliseconds(30);
 // this many times the delegation cost.
 constexpr double kLongChainSolveFactor = 10;
 constexpr size_t kMinPeerCount = 8;
+// A resident run moves to a node that is this many times faster, and asks so many for each slice.
+constexpr double kMoveMargin = 1.15;
+constexpr size_t kMaxMoveAttemptCount = 4;
 
 // Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
 bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
@@ -100,6 +103,7 @@ pb::Offer TaskDelegator::make_offer(const ScheduledTask& task) const {
   offer.set_task_class(static_cast<int>(key.task_class));
   offer.set_owner(task.job->owner());
   offer.set_remaining_critical_path_us(-key.deadline_us * (must_leave ? kStealMargin : 1));
+  offer.set_latest_start_ms(key.latest_start_ms);
   offer.set_slot_count(task.get_slot_count());
   return offer;
 }
@@ -108,8 +112,80 @@ void TaskDelegator::push_chain_solves() {
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
     if (task.state != State::kQueued || !task.can_move()) continue;
     if (task.is_chain_solve()) push_chain_solve(task_id, task);
+    if (task.push_count == 0) place_resident_solve(task_id, task);
     if (task.task.needs_new_process() && task.push_count == 0) push_repetition(task_id, task);
   }
+}
+
+void TaskDelegator::place_resident_solve(TaskId task_id, const ScheduledTask& task) {
+  const pb::RunProgress& progress = task.run->get_progress();
+  if (task.task.kind() != pb::TASK_KIND_FINE || task.task.slice_index() == 0 ||
+      task.task.slice_index() != progress.resident_slice_index()) {
+    return;
+  }
+  std::vector<std::string> names = list_faster_nodes(task);
+  names.push_back(progress.resident_node_name());
+  scheduler_.count_push(task_id);
+  push_resident_solve(task_id, std::move(names));
+}
+
+std::vector<std::string> TaskDelegator::list_faster_nodes(const ScheduledTask& task) const {
+  const double ratio =
+      find_solve_time_ratio(task.run->get_progress().resident_node_name()).value_or(1);
+  const pb::Problem& problem = task.job->problem();
+  const double remaining_us = static_cast<double>(task.estimate_time().count()) *
+                              (problem.slice_count() - task.task.slice_index());
+  const Duration move_cost = estimate_delegation_cost(context_, problem);
+  std::vector<std::string> names;
+  for (const pb::Member* member : context_.membership.get_nodes()) {
+    const double other_ratio = find_solve_time_ratio(member->name()).value_or(1);
+    if (kMoveMargin * other_ratio < ratio &&
+        (ratio - other_ratio) * remaining_us > move_cost.count() &&
+        can_delegate(context_.membership, member->name(), task) &&
+        !context_.late_nodes.contains(member->name())) {
+      names.push_back(member->name());
+    }
+  }
+  // The fastest node would be the choice of many runs at once.
+  for (size_t index = 0; index < names.size(); ++index)
+    std::swap(names[index], names[context_.runtime.pick_index(index + 1)]);
+  names.resize(std::min(names.size(), kMaxMoveAttemptCount));
+  return names;
+}
+
+void TaskDelegator::push_resident_solve(TaskId task_id, std::vector<std::string> names) {
+  const ScheduledTask& task = *scheduler_.find_task(task_id);
+  const std::string resident_name = names.back();
+  const auto cancel_resident_solve = [this, resident_name, run = task.run, solve = task.task] {
+    pb::Envelope message = run->make_envelope(solve.slice_index());
+    *message.mutable_solve_grant()->mutable_task() = solve;
+    message.mutable_solve_grant()->set_is_claim(true);
+    context_.messenger.send(resident_name, std::move(message));
+  };
+  const std::string name = std::move(names.front());
+  names.erase(names.begin());
+  if (name == context_.runtime.get_name()) {
+    if (names.empty()) return;
+    if (scheduler_.estimate_queue_delay(task) == Duration(0)) return cancel_resident_solve();
+    return push_resident_solve(task_id, std::move(names));
+  }
+  if (!context_.membership.is_alive(name) || !can_delegate(context_.membership, name, task)) return;
+  pb::Envelope message =
+      grant_solve(task_id, make_offer(task), name, find_solve_time_ratio(name).value_or(1));
+  message.mutable_solve_grant()->set_is_claim(names.empty());
+  const auto handle_reply =
+      [=, this, grant_id = message.solve_grant().grant_id()](const pb::Envelope* reply) {
+        if (!grants_.contains(grant_id)) return;
+        if (reply && !reply->solve_report().is_abandoned()) {
+          if (!names.empty()) cancel_resident_solve();
+          return;
+        }
+        revoke_grant(grant_id);
+        const ScheduledTask* refused = scheduler_.find_task(task_id);
+        if (refused && refused->state == State::kQueued && !names.empty())
+          push_resident_solve(task_id, names);
+      };
+  context_.messenger.call(name, std::move(message), handle_reply, kRetryPeriod);
 }
 
 void TaskDelegator::push_repetition(TaskId task_id, const ScheduledTask& task) {
@@ -182,7 +258,7 @@ void TaskDelegator::push_hedges() {
     const std::string& name = names[context_.runtime.pick_index(names.size())];
     pb::Offer offer;
     offer.set_task_class(
-        static_cast<int>(apply_priority(TaskClass::kSolve, task.run->get_priority())));
+        static_cast<int>(apply_rank(TaskClass::kSolve, task.run->get_precedence().get_rank())));
     offer.set_remaining_ratio(1);
     pb::Envelope message = grant_solve(task_id, offer, name, /*thief_solve_time_ratio=*/1);
     const auto handler = std::bind_front(&TaskDelegator::handle_push_reply, this,
@@ -295,6 +371,7 @@ pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
   *grant.mutable_task() = task.task;
   grant.set_is_hedge(offer.remaining_ratio() > 0);
   grant.set_task_class(offer.task_class());
+  if (task.get_slot_count() > 1) grant.set_slot_count(task.get_slot_count());
   if (task.is_chain()) grant.set_sequential_work(task.sequential_work);
   const Instant now = context_.runtime.get_time();
   grant.set_queued_time_ms((now - task.submitted_at) / std::chrono::milliseconds(1));

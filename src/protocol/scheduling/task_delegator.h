@@ -52,6 +52,13 @@ class TaskDelegator {
   // The neighbours that have a slot outside gangs, and other such nodes if those are few.
   std::vector<std::string> choose_peers() const;
   void push_chain_solve(TaskId task_id, const ScheduledTask& task);
+  // If the node that has solved the preceding slice has gone on with this one, claims that solve,
+  // unless a faster node can start it at once.
+  void place_resident_solve(TaskId task_id, const ScheduledTask& task);
+  // Some of the nodes to which the resident run would move with a gain.
+  std::vector<std::string> list_faster_nodes(const ScheduledTask& task) const;
+  // Asks the nodes in turn. The last one is that of the run.
+  void push_resident_solve(TaskId task_id, std::vector<std::string> names);
   void push_repetition(TaskId task_id, const ScheduledTask& task);
   void push_task(TaskId task_id, const std::vector<std::string>& candidate_names,
                  double default_solve_time_ratio);

@@ -9,7 +9,7 @@
 namespace parareal {
 namespace {
 
-constexpr int kFirstSolveClass = static_cast<int>(TaskClass::kUrgentSolve);
+constexpr int kFirstSolveClass = static_cast<int>(TaskClass::kSolve);
 constexpr int kSpareClass = static_cast<int>(TaskClass::kSpare);
 // A silent lender idles this node, so the wait is short. A late grant expires at the lender.
 constexpr Intervals kStealTimeout{1};
@@ -62,7 +62,7 @@ void TaskStealer::update() {
   std::erase_if(offers_, [&](const auto& entry) {
     return context_.runtime.has_elapsed(entry.second.received_at, kCallTimeout);
   });
-  if (!offers_.empty()) steal_best_offer(find_worst_acceptable_class(), std::nullopt);
+  if (!offers_.empty()) steal_best_offer(std::nullopt);
 }
 
 bool TaskStealer::has_better_solve(const ScheduledTask& task) {
@@ -73,10 +73,11 @@ bool TaskStealer::has_better_solve(const ScheduledTask& task) {
     const ScheduledTask* stolen = scheduler_.find_task(entry.second.task_id);
     return stolen && !stolen->has_started() && stolen->get_class() <= task.get_class();
   });
-  if (!is_fetching && !has_queued_solve && task.is_stealable) {
+  if (!is_fetching && !has_queued_solve && (task.is_stealable || task.is_unclaimed())) {
     PriorityKey key = scheduler_.get_key(task);
     key.deadline_us *= kStealMargin;
-    steal_best_offer(static_cast<int>(key.task_class), key);
+    if (key.latest_start_ms > 0) key.latest_start_ms -= 1e-3 * task.estimate_time().count();
+    steal_best_offer(key);
   }
   return (is_stealing_ || is_fetching) && !context_.runtime.has_elapsed(stole_at_, kStealTimeout);
 }
@@ -156,7 +157,7 @@ void TaskStealer::send_report(StolenSolve& solve) {
   context_.messenger.call(solve.lender_name, std::move(message), handle_reply);
 }
 
-int TaskStealer::find_worst_acceptable_class() const {
+int TaskStealer::find_worst_acceptable_class(int slot_count) const {
   std::array<int, kSpareClass + 1> counts{};
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
     if (task.state != ScheduledTask::State::kDelegated) {
@@ -164,27 +165,34 @@ int TaskStealer::find_worst_acceptable_class() const {
     }
   }
   for (const auto& [grant_id, solve] : solves_) {
-    counts[std::clamp(solve.grant.task_class(), 0, kSpareClass)] += solve.is_fetching();
+    if (!solve.is_fetching() || solve.grant.is_claim()) continue;
+    counts[std::clamp(solve.grant.task_class(), 0, kSpareClass)] +=
+        std::max(solve.grant.slot_count(), 1);
   }
   int free_slot_count = context_.runtime.get_config().solve_slot_count;
   for (int task_class = 0; task_class <= kSpareClass; ++task_class) {
     free_slot_count -= counts[task_class];
-    if (free_slot_count <= 0) return task_class - 1;
+    if (free_slot_count < slot_count) return task_class - 1;
   }
   return kSpareClass;
 }
 
-void TaskStealer::steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit) {
+void TaskStealer::steal_best_offer(const std::optional<PriorityKey>& key_limit) {
   if (is_stealing_ || !context_.is_ready || scheduler_.is_testing_node()) return;
   const auto get_key = [&](const pb::Offer& offer) {
     return PriorityKey{.task_class = TaskClass(offer.task_class()),
+                       .latest_start_ms = offer.latest_start_ms(),
                        .is_owner_over_share = scheduler_.get_shares().is_over_share(offer.owner()),
                        .deadline_us = -offer.remaining_critical_path_us()};
+  };
+  const auto find_worst_class = [&](const pb::Offer& offer) {
+    return key_limit ? static_cast<int>(key_limit->task_class)
+                     : find_worst_acceptable_class(std::max(offer.slot_count(), 1));
   };
   auto best = offers_.end();
   for (auto entry = offers_.begin(); entry != offers_.end(); ++entry) {
     const pb::Offer& offer = entry->second.offer;
-    if (offer.task_class() > worst_class ||
+    if (offer.task_class() > find_worst_class(offer) ||
         offer.slot_count() > scheduler_.get_unreserved_slot_count() ||
         (offer.remaining_ratio() > 0 &&
          kHedgeMargin * scheduler_.get_solve_time_ratio() >= offer.remaining_ratio()) ||
@@ -198,7 +206,7 @@ void TaskStealer::steal_best_offer(int worst_class, const std::optional<Priority
   // The lender announces its next offer by itself.
   const auto chosen = offers_.extract(best);
   pb::Envelope message;
-  message.mutable_steal_request()->set_worst_task_class(worst_class);
+  message.mutable_steal_request()->set_worst_task_class(find_worst_class(chosen.mapped().offer));
   message.mutable_steal_request()->set_solve_time_ratio(scheduler_.get_solve_time_ratio());
   const auto handle_reply = [this](const pb::Envelope* reply) {
     is_stealing_ = false;
@@ -212,7 +220,8 @@ void TaskStealer::steal_best_offer(int worst_class, const std::optional<Priority
 
 bool TaskStealer::can_take_pushed_grant(const pb::SolveGrant& grant) const {
   if (!is_pushed_hedge(grant))
-    return !scheduler_.is_testing_node() && grant.task_class() <= find_worst_acceptable_class();
+    return !scheduler_.is_testing_node() &&
+           grant.task_class() <= find_worst_acceptable_class(std::max(grant.slot_count(), 1));
   return std::ranges::none_of(solves_, [&](const auto& entry) {
     const pb::SolveGrant& other = entry.second.grant;
     const ScheduledTask* task = scheduler_.find_task(entry.second.task_id);
@@ -222,9 +231,20 @@ bool TaskStealer::can_take_pushed_grant(const pb::SolveGrant& grant) const {
   });
 }
 
+bool TaskStealer::resolve_claim(const pb::Envelope& message) {
+  const TaskId task_id =
+      scheduler_.find_unclaimed_solve(message.run_id(), message.solve_grant().task());
+  const ScheduledTask* task = scheduler_.find_task(task_id);
+  if (task && task->state != ScheduledTask::State::kQueued && message.solve_grant().grant_id() != 0)
+    return true;
+  scheduler_.cancel(task_id);
+  return false;
+}
+
 void TaskStealer::handle_pushed_grant(const pb::Envelope& message) {
   const pb::SolveGrant& grant = message.solve_grant();
-  if (context_.is_ready && can_take_pushed_grant(grant)) {
+  if (context_.is_ready &&
+      (grant.is_claim() ? resolve_claim(message) : can_take_pushed_grant(grant))) {
     accept_grant(message);
     request_update();
   }
@@ -247,6 +267,7 @@ void TaskStealer::accept_grant(const pb::Envelope& message) {
   solve.grant = grant;
   solve.report.set_grant_id(grant.grant_id());
   solve.reported_at = solve.confirmed_at = context_.runtime.get_time();
+  if (grant.is_claim()) return;
   ++(grant.is_hedge() ? context_.statistics.hedged_task_total
                       : context_.statistics.stolen_task_total);
   // The model is set up while the input is in transit.

@@ -48,11 +48,13 @@ class TaskStealer {
   void submit_when_fetched(StolenSolve& solve);
   void end_solve(StolenSolve& solve);
   void send_report(StolenSolve& solve);
-  // The latest class of which one more task would get a slot at once; -1 if there is none.
-  int find_worst_acceptable_class() const;
-  // Steals the best offer of at most `worst_class` that ranks before `key_limit`, if there is one.
-  void steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit);
+  // The latest class of which one more task would get `slot_count` slots at once; -1 if none.
+  int find_worst_acceptable_class(int slot_count) const;
+  // Steals the best offer that ranks before `key_limit` or, without one, that would start at once.
+  void steal_best_offer(const std::optional<PriorityKey>& key_limit);
   bool can_take_pushed_grant(const pb::SolveGrant& grant) const;
+  // Whether the claimed solve has started here. If it still waits, it is cancelled.
+  bool resolve_claim(const pb::Envelope& message);
   void handle_pushed_grant(const pb::Envelope& message);
   void accept_grant(const pb::Envelope& message);
 

@@ -15,6 +15,8 @@ struct CostSnapshot {
   // The ledger's entries by run ID: that of each chain, and those of the segments in slice order.
   std::map<std::string, pb::SlotDemand> demands;
   std::map<std::string, std::vector<pb::SlotDemand>> segment_demands;
+  int64_t wall_time_ms = 0;
+  double slots_per_host = 1;  // Of the host of an average slot. Its nodes share an IP address.
   double transfer_bytes_per_s = kDefaultTransferBytesPerS;
   // The time of a solve at the slots' mean speed, relative to the fastest node's.
   double mean_solve_time_ratio = 1;

@@ -12,7 +12,8 @@ SlotRequest make_gang_request(const pb::SlotDemand& demand) {
 }  // namespace
 
 RunRequests make_run_requests(std::span<const pb::SlotDemand* const> demands) {
-  RunRequests run{.priority = demands[0]->priority(), .owner_hash = demands[0]->owner_hash()};
+  RunRequests run{.precedence = get_precedence(*demands[0]),
+                  .owner_hash = demands[0]->owner_hash()};
   int saved_count = 0;
   int declined_count = 0;
   for (const pb::SlotDemand* demand : demands) {

@@ -131,6 +131,13 @@ void promote_untimed_run(std::span<const RunRequests> runs, std::span<const size
   if (best) best->work = 0;
 }
 
+// The first slots go to the runs that can wait least. A timed run without a share gets none.
+void apply_deadline(const RunRequests& run, const SlotShare& share, SlotRequest& request) {
+  request.work =
+      std::max(run.time_to_deadline_us - request.work / std::max(share.get_total(), 1.0), 1.0);
+  if (share.get_total() == 0 && run.fine_solve_us > 0) request.max_count = 0;
+}
+
 }  // namespace
 
 std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slot_count) {
@@ -138,7 +145,7 @@ std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slo
   std::map<int, std::vector<size_t>> run_indexes_by_rank;
   double idle_count = slot_count;
   for (const SlotShare& share : compute_slot_shares(runs, slot_count)) {
-    run_indexes_by_rank[get_priority_rank(runs[grants.size()].priority)].push_back(grants.size());
+    run_indexes_by_rank[runs[grants.size()].precedence.get_rank()].push_back(grants.size());
     grants.push_back({share});
     idle_count -= share.get_total();
   }
@@ -157,6 +164,8 @@ std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slo
       gang_shares.push_back(share.segment_slot_count + share.chain_slot_count - unsplit_share);
       requests.push_back(sum_gang_requests(runs[index], slot_count));
       requests.back().work = work_times_us[index];
+      if (runs[index].precedence.deadline_at_ms > 0)
+        apply_deadline(runs[index], share, requests.back());
       gang_run_count += requests.back().max_count > 0;
     }
     // A small run must not wait for the end of the night, so both kinds get some slots.

@@ -36,6 +36,34 @@ TEST(SlotAllocationTest, OwnerWithLittleWorkEndsAtMostTwiceAsSoon) {
   EXPECT_EQ(allocate_two_runs(small, make_sequential_run(900))[0].chain_slot_count, 4);
 }
 
+RunRequests make_run_with_deadline(double work, double time_s, int max_gang_size = 1000) {
+  RunRequests run = make_sequential_run(work, max_gang_size);
+  run.precedence.deadline_at_ms = 1;
+  run.time_to_deadline_us = 1e6 * time_s;
+  return run;
+}
+
+TEST(SlotAllocationTest, FeasibleDeadlineGoesBeforeAnInfeasibleOneAndThatBeforeNone) {
+  std::vector runs{make_sequential_run(100), make_run_with_deadline(900, 1, 15),
+                   make_run_with_deadline(100, 500, 30)};
+  runs[1].precedence.is_deadline_infeasible = true;
+  std::vector<int> counts(runs.size());
+  std::ranges::transform(allocate_slots(runs, 40), counts.begin(), count_gang_slots);
+  EXPECT_THAT(counts, ElementsAre(0, 10, 30));
+}
+
+TEST(SlotAllocationTest, EarlierDeadlineGetsAllSlotsIfItHasTheLeastSlack) {
+  const auto grants =
+      allocate_two_runs(make_run_with_deadline(3400, 100), make_run_with_deadline(3400, 200));
+  EXPECT_EQ(grants[0].chain_slot_count, 40);
+}
+
+TEST(SlotAllocationTest, RunThatCannotUseMoreSlotsDoesNotWaitForAnEarlierDeadline) {
+  const auto grants = allocate_two_runs(make_run_with_deadline(3400, 100),
+                                        make_run_with_deadline(760, 200, /*max_gang_size=*/4));
+  EXPECT_EQ(grants[1].chain_slot_count, 4);
+}
+
 TEST(SlotAllocationTest, RunWithoutATimingCountsAsTheMean) {
   RunRequests unmeasured = make_sequential_run(100);
   unmeasured.fine_solve_us = 0;
@@ -59,7 +87,7 @@ TEST(SlotAllocationTest, OneRunWithoutATimingGetsASlotIfRunsOutnumberTheSlots) {
 
 TEST(SlotAllocationTest, UrgentRunGetsItsLargestUsefulGang) {
   RunRequests urgent = make_sequential_run(1, /*max_gang_size=*/32);
-  urgent.priority = pb::PRIORITY_URGENT;
+  urgent.precedence.priority = pb::PRIORITY_URGENT;
   const auto grants = allocate_two_runs(make_sequential_run(500), urgent);
   EXPECT_EQ(grants[0].chain_slot_count, 8);
   EXPECT_EQ(grants[1].chain_slot_count, 32);
@@ -67,7 +95,7 @@ TEST(SlotAllocationTest, UrgentRunGetsItsLargestUsefulGang) {
 
 TEST(SlotAllocationTest, UrgentUnsplitRunKeepsTheSlotsOfOneSolveFromALowPriorityGang) {
   RunRequests urgent = make_sequential_run(4, /*max_gang_size=*/1);
-  urgent.priority = pb::PRIORITY_URGENT;
+  urgent.precedence.priority = pb::PRIORITY_URGENT;
   urgent.is_chain_unsplit = true;
   urgent.slots_per_solve = 4;
   const auto grants = allocate_two_runs(make_sequential_run(500), urgent);
@@ -126,7 +154,7 @@ TEST(SlotAllocationTest, GrantsRespectEveryLimitAndLeaveNoUsableSlotIdle) {
     std::vector<RunRequests> runs(1 + draw_count(8));
     int usable_count = 0;
     for (RunRequests& run : runs) {
-      run = {.priority = pb::Priority(draw_count(3)),
+      run = {.precedence = {pb::Priority(draw_count(3))},
              .owner_hash = static_cast<uint32_t>(draw_count(3)),
              .fine_solve_us = 1e6 * draw_count(4),
              .chain = draw_request()};

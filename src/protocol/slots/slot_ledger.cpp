@@ -39,6 +39,22 @@ bool is_valid_demand(const pb::SlotDemand& demand) {
                              is_index);
 }
 
+double compute_slots_per_host(const Membership& membership) {
+  std::map<std::string_view, double> counts_by_host;
+  for (const pb::Member* member : membership.get_nodes()) {
+    const std::string_view address = member->process().address();
+    if (membership.is_eligible(member->name()))
+      counts_by_host[address.substr(0, address.rfind(':'))] += member->process().solve_slot_count();
+  }
+  double slot_count = 0;
+  double squared_count = 0;
+  for (const auto& [host, count] : counts_by_host) {
+    slot_count += count;
+    squared_count += count * count;
+  }
+  return std::max(squared_count / std::max(slot_count, 1.0), 1.0);
+}
+
 auto get_order(const pb::SlotDemand& demand) {
   return std::tuple(demand.epoch(), -demand.claim_slice_index(),
                     std::string_view(demand.leader_name()), demand.sequence());
@@ -111,7 +127,7 @@ void SlotLedger::merge(const pb::SlotDemand& demand, bool is_urgent) {
   if (std::exchange(entry.is_announced, false)) unannounced_entries_.push_back(&entry);
   if (!is_urgent) return;
   // Within one priority, a segment takes its slots from the other gangs of its run.
-  if (key.is_chain() || entry_counts_by_priority_rank_.size() > 1) view_.reset();
+  if (key.is_chain() || entry_counts_by_rank_.size() > 1) view_.reset();
   *urgent_demands_.add_demands() = demand;
   send_call_.request();
 }
@@ -176,19 +192,16 @@ bool SlotLedger::has_slots_to_split_tasks(const std::string& run_id) {
          std::max(std::min(open_task_count, task_work / kTailSolveCount), 1.0);
 }
 
-bool SlotLedger::has_priority_above(pb::Priority priority) const {
-  return entry_count_ > 0 &&
-         entry_counts_by_priority_rank_.begin()->first < get_priority_rank(priority);
+bool SlotLedger::has_rank_above(int rank) const {
+  return entry_count_ > 0 && entry_counts_by_rank_.begin()->first < rank;
 }
 
-bool SlotLedger::needs_task_reports(const pb::Job& job, pb::Priority priority) const {
-  return entry_count_ > 0 &&
-         entry_counts_by_priority_rank_.rbegin()->first > get_priority_rank(priority) &&
-         !has_split_chain(job);
+bool SlotLedger::needs_task_reports(const pb::Job& job, int rank) const {
+  return entry_count_ > 0 && entry_counts_by_rank_.rbegin()->first > rank && !has_split_chain(job);
 }
 
-bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
-  if (!has_priority_above(priority)) return false;
+bool SlotLedger::has_unmet_grant_above(int rank) {
+  if (!has_rank_above(rank)) return false;
   refresh_view();
   double used_count = 0;
   double total_missing_count = 0;
@@ -198,7 +211,7 @@ bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
     const double previous_used_count = used_count;
     int held_count = 0;
     run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
-      const bool is_above = get_priority_rank(demand.priority()) < get_priority_rank(priority);
+      const bool is_above = get_rank(demand) < rank;
       used_count += is_above ? grant : demand.member_node_hashes_size();
       if (is_above && is_chain(demand))
         used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
@@ -232,7 +245,8 @@ int SlotLedger::count_slots_for_short_run(const GangKey& key, bool has_reclaimed
   get_view();
   for (const auto& [run_id, run] : runs_) {
     if (!own_demand || run_id == key.run_id || !run.requests ||
-        run.requests->priority != own_demand->priority() || !is_blocked_short_run(run)) {
+        run.requests->precedence.get_rank() != get_rank(*own_demand) ||
+        !is_blocked_short_run(run)) {
       continue;
     }
     // The node of a plain task chooses the gang itself.
@@ -265,7 +279,8 @@ bool SlotLedger::is_blocked_short_run(const RunEntries& run) const {
 const pb::SlotDemand* SlotLedger::find_yielding_gang(const RunRequests& waiting) const {
   const pb::SlotDemand* smallest = nullptr;
   for (const auto& [run_id, run] : runs_) {
-    if (!run.requests || run.requests->priority != waiting.priority) continue;
+    if (!run.requests || run.requests->precedence.get_rank() != waiting.precedence.get_rank())
+      continue;
     run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
       const int size = demand.member_node_hashes_size();
       if (grant < size && (!smallest || size < smallest->member_node_hashes_size()) &&
@@ -279,15 +294,14 @@ const pb::SlotDemand* SlotLedger::find_yielding_gang(const RunRequests& waiting)
   return smallest;
 }
 
-std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {
+std::string SlotLedger::find_blocking_run(const std::string& run_id, int rank) const {
   std::string best_id;
-  std::pair best_rank(get_priority_rank(priority), 1);
+  std::pair best_order(rank, 1);
   for (const auto& [other_id, run] : runs_) {
     for (const auto& [range, entry] : run.entries) {
-      const std::pair rank(get_priority_rank(entry.demand.priority()),
-                           -entry.demand.member_node_hashes_size());
-      if (rank >= best_rank || other_id == run_id) continue;
-      best_rank = rank;
+      const std::pair order(get_rank(entry.demand), -entry.demand.member_node_hashes_size());
+      if (order >= best_order || other_id == run_id) continue;
+      best_order = order;
       best_id = other_id;
     }
   }
@@ -296,6 +310,7 @@ std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priorit
 
 CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
   CostSnapshot snapshot;
+  snapshot.wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   for (const auto& [run_id, run] : runs_) {
     for (const auto& [range, entry] : run.entries) {
       if (is_chain(entry.demand)) {
@@ -306,6 +321,7 @@ CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
     }
   }
   snapshot.transfer_bytes_per_s = context_.transfer_rate.get_bytes_per_s();
+  snapshot.slots_per_host = compute_slots_per_host(context_.membership);
   double slot_count = 0;
   double total_speed = 0;
   for (const pb::Member* member : context_.membership.get_nodes()) {
@@ -395,9 +411,12 @@ const SlotLedger::View& SlotLedger::get_view() {
   if (view_) return *view_;
   std::vector<RunRequests> requests;
   requests.reserve(runs_.size());
+  const double wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   for (auto& [run_id, run] : runs_) {
     requests.push_back(run.requests ? *std::move(run.requests)
                                     : make_run_requests(list_demands(run_id)));
+    requests.back().time_to_deadline_us =
+        1e3 * (static_cast<double>(requests.back().precedence.deadline_at_ms) - wall_time_ms);
   }
   int slot_count = get_slot_count();
   std::vector<RunGrants> grants;
@@ -438,10 +457,10 @@ void SlotLedger::mark_changed(RunEntries& run) {
 }
 
 void SlotLedger::count_entry(const pb::SlotDemand& demand, int increment) {
-  const int rank = get_priority_rank(demand.priority());
+  const int rank = get_rank(demand);
   entry_count_ += increment;
-  entry_counts_by_priority_rank_[rank] += increment;
-  if (entry_counts_by_priority_rank_[rank] == 0) entry_counts_by_priority_rank_.erase(rank);
+  entry_counts_by_rank_[rank] += increment;
+  if (entry_counts_by_rank_[rank] == 0) entry_counts_by_rank_.erase(rank);
 }
 
 void SlotLedger::send_urgent_changes() {

@@ -48,17 +48,18 @@ class SlotLedger {
   int get_slot_count() const { return occupancy_.count_usable_slots(); }
   // The time in which the cluster could do all remaining work.
   double get_horizon_us() { return get_view().horizon_us; }
-  bool has_priority_above(pb::Priority priority) const;
+  // "Above" means that it goes first, as in Precedence::get_rank.
+  bool has_rank_above(int rank) const;
   // Whether the job's demand is only a prediction, which keeps slots from a lower priority.
-  bool needs_task_reports(const pb::Job& job, pb::Priority priority) const;
+  bool needs_task_reports(const pb::Job& job, int rank) const;
   // Whether runs of a higher priority lack slots that they have been granted.
-  bool has_unmet_grant_above(pb::Priority priority);
+  bool has_unmet_grant_above(int rank);
   // The slots that the gang should release within its task, because gangs hold all those of another
   // run of its priority that is short or has no timing yet. One gang is chosen for each such run.
   int count_slots_for_short_run(const GangKey& key, bool has_reclaimed_member);
   // Of the other runs with the highest priority, that with the largest gang; empty if none is at
-  // least as urgent as `priority`.
-  std::string find_blocking_run(const std::string& run_id, pb::Priority priority) const;
+  // least as urgent as `rank`.
+  std::string find_blocking_run(const std::string& run_id, int rank) const;
   // The node's slots that no gang is known to hold, apart from the `ignored` one.
   int count_free_slots(const pb::Member& member, const pb::SlotDemand* ignored = nullptr) const {
     return occupancy_.count_free_slots(member, ignored);
@@ -122,7 +123,7 @@ class SlotLedger {
   const Neighbours& neighbours_;
   std::map<std::string, RunEntries> runs_;  // None is empty.
   int entry_count_ = 0;
-  std::map<int, int> entry_counts_by_priority_rank_;
+  std::map<int, int> entry_counts_by_rank_;
   SlotOccupancy occupancy_{context_.membership};
   std::optional<View> view_;
   uint64_t membership_version_ = 0;

@@ -69,11 +69,11 @@ TEST_F(SlotLedgerTest, FreeSlotsOutsideItsPoolDoNotMeetAnUrgentGrant) {
     urgent_demand.add_excluded_node_hashes(compute_short_hash(member->name()));
   }
   ledger.merge(urgent_demand, /*is_urgent=*/true);
-  EXPECT_FALSE(ledger.has_unmet_grant_above(demand_.priority()));
+  EXPECT_FALSE(ledger.has_unmet_grant_above(get_rank(demand_)));
   demand_.add_member_node_hashes(compute_short_hash("node1"));
   ledger.merge(demand_, /*is_urgent=*/true);
   EXPECT_EQ(ledger.get_grant(key_), 0);
-  EXPECT_TRUE(ledger.has_unmet_grant_above(demand_.priority()));
+  EXPECT_TRUE(ledger.has_unmet_grant_above(get_rank(demand_)));
 }
 
 TEST_F(SlotLedgerTest, HeartbeatsCarryTheLatestDemandOnce) {
@@ -110,7 +110,7 @@ TEST_F(SlotLedgerTest, FreeSlotsFollowMembersDeathsAndExpiry) {
   cluster.advance_time({20});
   EXPECT_FALSE(write_next_heartbeat().has_demands());
   EXPECT_EQ(ledger.list_free_nodes().size(), kNodeCount);
-  EXPECT_FALSE(ledger.has_priority_above(pb::PRIORITY_LOW));
+  EXPECT_FALSE(ledger.has_rank_above(kRankCount - 1));
 }
 
 }  // namespace

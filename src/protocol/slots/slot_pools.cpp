@@ -85,7 +85,7 @@ NodeSlotCounts compute_retained_slots(std::span<const RunRequests> runs,
     const bool is_inner = is_subset(other, pool);
     for (const size_t index : other.run_indexes) {
       claimants[index] = {is_inner, 0, is_inner ? hashes.size() : 0};
-      claims.emplace(get_priority_rank(runs[index].priority), 0, index);
+      claims.emplace(runs[index].precedence.get_rank(), 0, index);
     }
   }
   NodeSlotCounts retained_counts = pool.nodes;

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 
 RunRequests make_run(pb::Priority priority, std::vector<uint32_t> excluded_node_hashes = {},
                      int max_gang_size = 100) {
-  return {.priority = priority,
+  return {.precedence = {priority},
           .fine_solve_us = 1e6,
           .chain = {100, max_gang_size},
           .excluded_node_hashes = std::move(excluded_node_hashes)};
@@ -44,7 +44,7 @@ TEST_F(SlotPoolsTest, PrioritiesHoldAcrossNestedPools) {
 
 TEST_F(SlotPoolsTest, WideSolvesLeaveTheRemainderOfEachNode) {
   const RunRequests wide_run{
-      .priority = pb::PRIORITY_URGENT, .slots_per_solve = 4, .tasks = {100, 100}};
+      .precedence = {pb::PRIORITY_URGENT}, .slots_per_solve = 4, .tasks = {100, 100}};
   const RunGrants grants = allocate_pool_slots(std::vector{wide_run, normal_run_}, nodes_)[1];
   EXPECT_EQ(grants.chain_slot_count, 6);
   EXPECT_THAT(grants.slot_limits, testing::Pointee(NodeSlotCounts{{1, 2}, {2, 2}, {3, 2}}));
@@ -52,7 +52,7 @@ TEST_F(SlotPoolsTest, WideSolvesLeaveTheRemainderOfEachNode) {
 
 TEST_F(SlotPoolsTest, LowWideRunTakesNoSlotFromAnUrgentGang) {
   const RunRequests wide_run{
-      .priority = pb::PRIORITY_LOW, .slots_per_solve = 4, .tasks = {100, 100}};
+      .precedence = {pb::PRIORITY_LOW}, .slots_per_solve = 4, .tasks = {100, 100}};
   const std::vector<RunGrants> grants =
       allocate_pool_slots(std::vector{wide_run, make_run(pb::PRIORITY_URGENT, {2, 3}, 4)}, nodes_);
   EXPECT_NEAR(grants[0].share.task_slot_count, 8, 1e-3);
@@ -79,7 +79,7 @@ TEST_F(SlotPoolsTest, UrgentGrantIsIndependentOfLowerPrioritiesForAllPools) {
       const std::vector<RunRequests> runs{
           make_run(pb::PRIORITY_URGENT, list_hashes(mask), max_gang_size),
           make_run(pb::PRIORITY_NORMAL, list_hashes(mask >> 4), 6),
-          {.priority = pb::PRIORITY_LOW,
+          {.precedence = {pb::PRIORITY_LOW},
            .slots_per_solve = 2,
            .tasks = {100, 100},
            .excluded_node_hashes = list_hashes(mask >> 8)}};

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "protocol/job.pb.h"
+#include "protocol/core/precedence.h"
 
 namespace parareal {
 
@@ -18,7 +18,8 @@ struct SlotRequest {
 };
 
 struct RunRequests {
-  pb::Priority priority = pb::PRIORITY_NORMAL;
+  Precedence precedence{};
+  double time_to_deadline_us = 0;  // Unused without a deadline; negative once that has passed.
   uint32_t owner_hash = 0;
   double fine_solve_us = 0;  // 0 counts as the mean of the other runs.
   int slots_per_solve = 1;   // Multiplies the work and the counts of `chain` and `tasks`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "protocol/core/task_properties.h"
 
@@ -15,6 +16,8 @@ constexpr double kTaskMarginSolveCount = 1;
 // uses those slots, which builds up the queues that keep them busy.
 constexpr double kOpenTaskCountPerSlot = 1.5;
 constexpr double kMaxOwnerWeight = 2;
+// A later deadline gets no share of fewer slots than this, which are a rounding error.
+constexpr double kMinRemainderCount = 0.1;
 constexpr int kBisectionCount = 32;
 
 // One run's requests, in microseconds on one slot.
@@ -28,13 +31,21 @@ struct Load {
   double tail_us = 0;
   double task_margin_us = 0;
   double weight = 1;
+  // With a deadline, the run ends this much later than the horizon, and no later than `due_us`.
+  double offset_us = 0;
+  double due_us = HUGE_VAL;
 
   double get_total_us() const { return chain_us + segment_us + task_us; }
 
+  double get_min_time_us() const {
+    const double min_chain_us = limit.chain_slot_count > 0 ? chain_us / limit.chain_slot_count : 0;
+    return std::max(min_chain_us, 1.0) + tail_us;
+  }
+
   // The slots with which the run ends after `horizon_us`, or else as soon as it can.
   SlotShare get_share(double horizon_us) const {
-    const double min_chain_us = limit.chain_slot_count > 0 ? chain_us / limit.chain_slot_count : 0;
-    const double time_us = std::max(horizon_us / weight, std::max(min_chain_us, 1.0) + tail_us);
+    const double time_us =
+        std::max(std::min(horizon_us / weight + offset_us, due_us), get_min_time_us());
     const SlotShare needed{chain_us / (time_us - tail_us), segment_us / time_us,
                            task_us / std::max(time_us - task_margin_us, 1.0)};
     SlotShare share{0, std::min(needed.segment_slot_count, limit.segment_slot_count),
@@ -92,6 +103,28 @@ void weight_owners(std::vector<Load>& loads) {
   }
 }
 
+// Makes the runs end in the order of their deadlines, all with the same slack if that is possible.
+// Otherwise each is due as early as it would end if the earliest deadline always got all slots.
+// Sorts the loads by the time for which they can wait.
+void apply_deadlines(std::span<const RunRequests> runs, double slot_count,
+                     std::vector<Load>& loads) {
+  const auto get_deadline_us = [&](const Load& load) {
+    return runs[load.run_index].time_to_deadline_us;
+  };
+  std::ranges::stable_sort(loads, {}, get_deadline_us);
+  double work_us = 0;
+  for (const Load& load : loads) work_us += load.get_total_us();
+  double slack_us = HUGE_VAL;
+  for (Load& load : loads | std::views::reverse) {
+    slack_us = std::min(slack_us, get_deadline_us(load) - work_us / std::max(slot_count, 1.0));
+    work_us -= load.get_total_us();
+    load.due_us = get_deadline_us(load) - slack_us;
+    load.offset_us = get_deadline_us(load) - get_deadline_us(loads.back());
+  }
+  std::ranges::stable_sort(
+      loads, {}, [&](const Load& load) { return get_deadline_us(load) - load.get_min_time_us(); });
+}
+
 // The earliest time by which the loads can end on `slot_count` slots.
 double find_horizon_us(const std::vector<Load>& loads, double slot_count) {
   double lower_us = 1;
@@ -117,15 +150,22 @@ double get_segment_work(const RunRequests& run) {
 std::vector<SlotShare> compute_slot_shares(std::span<const RunRequests> runs, int slot_count) {
   std::map<int, std::vector<Load>> loads_by_rank;
   for (const Load& load : make_loads(runs))
-    loads_by_rank[get_priority_rank(runs[load.run_index].priority)].push_back(load);
+    loads_by_rank[runs[load.run_index].precedence.get_rank()].push_back(load);
   std::vector<SlotShare> shares(runs.size());
   double free_count = slot_count;
   for (auto& [rank, loads] : loads_by_rank) {
-    weight_owners(loads);
+    const bool has_deadlines = runs[loads[0].run_index].precedence.deadline_at_ms > 0;
+    if (has_deadlines) {
+      apply_deadlines(runs, free_count, loads);
+    } else {
+      weight_owners(loads);
+    }
     const double horizon_us = find_horizon_us(loads, free_count);
     for (const Load& load : loads) {
-      shares[load.run_index] = load.get_share(horizon_us);
-      free_count -= shares[load.run_index].get_total();
+      SlotShare& share = shares[load.run_index] = load.get_share(horizon_us);
+      if (has_deadlines && share.get_total() > free_count)
+        share.scale_counts(free_count < kMinRemainderCount ? 0 : free_count / share.get_total());
+      free_count -= share.get_total();
     }
     // Nothing waits for a slot that a lower priority holds.
     for (const auto part : {&SlotShare::task_slot_count, &SlotShare::segment_slot_count}) {

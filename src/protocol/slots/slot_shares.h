@@ -17,13 +17,17 @@ struct SlotShare {
   double task_slot_count = 0;
 
   double get_total() const { return chain_slot_count + segment_slot_count + task_slot_count; }
+  void scale_counts(double factor) {
+    *this = {factor * chain_slot_count, factor * segment_slot_count, factor * task_slot_count};
+  }
 };
 
 // The work that gangs will do for the run's segments, later ones included.
 double get_segment_work(const RunRequests& run);
 
-// Serves the priorities in turn. Within one, each run gets the fewest slots with which all end
-// together, except that an owner with little work ends up to twice as soon.
+// Serves the ranks in turn. Within one, each run gets the fewest slots with which all end together,
+// except that an owner with little work ends up to twice as soon. With deadlines, the least slack
+// is maximized instead.
 std::vector<SlotShare> compute_slot_shares(std::span<const RunRequests> runs, int slot_count);
 
 // The remaining time of each run on one slot.

@@ -43,6 +43,51 @@ TEST_F(NightTest, FaultsAndUnequalSpeedsDoNotChangeTheCertifiedWork) {
   EXPECT_GT(night.statistics.takeover_total, 0);
 }
 
+TEST_F(NightTest, DeadlinesWith15PercentOfSlackAreMetAlthoughANodeDies) {
+  options_.run_count = 4;
+  options_.step_count = 12500;
+  options_.slice_count = 32;
+  options_.heartbeat_interval_s = 2;
+  options_.event_time_s = 400;
+  options_.killed_share = 0.04;
+  options_.deadline_slack = 0.15;
+  const NightResult night = *run_night(options_);
+  for (const NightRun& run : std::span(night.runs).first(3))
+    EXPECT_LT(run.duration_s, run.deadline_s) << run.name;
+}
+
+class WideSolveNightTest : public NightTest {
+ protected:
+  WideSolveNightTest() {
+    options_.node_count = 4;
+    options_.case_name = "DN";
+    options_.grid = {8, 8, 4};
+    options_.is_splitting_disabled = true;
+    options_.scheme_options = {"method=sequential"};
+    options_.slots_per_solve = {4, 8, 16};
+    options_.slot_counts = {16, 8, 32, 16};
+    options_.step_count = 4000;
+    options_.slice_count = 40;
+    options_.step_cost_us = 800000;
+    options_.state_size_mb = 250;
+    options_.heartbeat_interval_s = 8;
+  }
+};
+
+TEST_F(WideSolveNightTest, RunStaysOnItsNodeAndWaitsForNoTransfer) {
+  options_.run_count = 1;
+  const NightResult night = *run_night(options_);
+  EXPECT_LT(night.move_share, 0.1);
+  EXPECT_LT(night.makespan_s, 1.02 * 3200);
+}
+
+TEST_F(WideSolveNightTest, MoreRunsThanNodesEndNearTheFloor) {
+  options_.run_count = 15;
+  options_.speed_spread = 2;
+  const NightResult night = *run_night(options_);
+  EXPECT_LT(night.makespan_s, 1.15 * night.live_floor_s);
+}
+
 TEST_F(NightTest, LiveFloorIntegratesTheCapacityThatWasAlive) {
   options_.storage_node_count = 6;
   options_.storage_slot_count = 0;

@@ -1,0 +1,108 @@
+#include "api/deadline_admission.h"
+
+#include <fmt/ranges.h>
+
+#include "job/deadline.h"
+
+namespace parareal::api {
+namespace {
+
+// A batch is submitted through several nodes, each of which must soon know the others' runs.
+constexpr std::chrono::seconds kMaxAdmissionCacheAge{1};
+constexpr size_t kMaxRelistedRunCount = 32;
+
+DeadlineVerdict decline_deadline(const pb::Job& job, const std::string& cause) {
+  return {true,
+          {fmt::format("deadline={} is infeasible: {}. The run is kept, and goes after those with "
+                       "feasible deadlines",
+                       format_deadline(job.deadline_at_ms()), cause)}};
+}
+
+// Returns the index of a run that meets its feasible deadline only without inputs.back().
+std::optional<size_t> find_displaced_run(const Workload& workload,
+                                         std::span<const ForecastInput> inputs,
+                                         std::span<const RunForecast> forecasts, int64_t now_ms) {
+  const auto is_late = [&](size_t index, std::span<const RunForecast> runs) {
+    const pb::Job& job = inputs[index].job;
+    return job.deadline_at_ms() > 0 && !job.is_deadline_infeasible() && runs[index].is_measured &&
+           add_seconds(now_ms, runs[index].remaining_s) > job.deadline_at_ms();
+  };
+  std::vector<RunForecast> earlier_forecasts;
+  for (size_t index = 0; index + 1 < inputs.size(); ++index) {
+    if (!is_late(index, forecasts)) continue;
+    if (earlier_forecasts.empty())
+      earlier_forecasts = workload.predict_runs(inputs.first(inputs.size() - 1));
+    if (!is_late(index, earlier_forecasts)) return index;
+  }
+  return std::nullopt;
+}
+
+DeadlineVerdict judge_deadline(const Workload& workload, const ForecastInput& run) {
+  const int64_t now_ms = get_unix_time_ms();
+  const int slot_count = workload.get_capacity().solve_slot_count;
+  if (run.job.deadline_at_ms() <= now_ms) return decline_deadline(run.job, "it has passed");
+  if (slot_count == 0) return {false, {"the deadline is not checked, since no solve slot is live"}};
+  std::vector<ForecastInput> inputs = workload.list_inputs({});
+  std::erase_if(inputs, [&](const ForecastInput& other) { return other.run_id == run.run_id; });
+  inputs.push_back(run);
+  const std::vector<RunForecast> forecasts = workload.predict_runs(inputs);
+  if (!forecasts.back().is_measured) {
+    return {false,
+            {"the deadline is not checked, since the model is not timed yet; the run's status "
+             "shows the slack after its first solve"}};
+  }
+  const int64_t finish_ms = add_seconds(now_ms, forecasts.back().remaining_s);
+  std::vector<std::string> causes;
+  if (finish_ms > run.job.deadline_at_ms()) {
+    causes.push_back(fmt::format("the run would end {:.0f} s after it",
+                                 1e-3 * (finish_ms - run.job.deadline_at_ms())));
+  }
+  if (const std::optional<size_t> index = find_displaced_run(workload, inputs, forecasts, now_ms)) {
+    const ForecastInput& other = inputs[*index];
+    causes.push_back(fmt::format(
+        "{} would then miss deadline={}",
+        other.run_id.empty() ? "queued runs" : fmt::format("run {:?}", other.job.name()),
+        format_deadline(other.job.deadline_at_ms())));
+  }
+  if (causes.empty()) return {};
+  return decline_deadline(run.job, fmt::format("on the {} live solve slots, {}", slot_count,
+                                               fmt::join(causes, ", and ")));
+}
+
+void judge_after_listing(Workload& workload, const ForecastInput& run, std::chrono::seconds max_age,
+                         const std::function<void(const DeadlineVerdict&)>& callback) {
+  const auto judge_run = [&workload, run, max_age, callback] {
+    const DeadlineVerdict verdict = judge_deadline(workload, run);
+    // The run may replace one that has just been cancelled through another node.
+    if (verdict.is_infeasible && max_age.count() > 0 &&
+        workload.get_active_run_count() <= kMaxRelistedRunCount) {
+      return judge_after_listing(workload, run, std::chrono::seconds(0), callback);
+    }
+    ForecastInput input = run;
+    input.job.set_is_deadline_infeasible(verdict.is_infeasible);
+    workload.add_pending_run(std::move(input));
+    callback(verdict);
+  };
+  workload.refresh_cache([&workload, judge_run] { workload.sample_untimed_runs(judge_run); },
+                         max_age);
+}
+
+}  // namespace
+
+void admit_deadline(Workload& workload, const ForecastInput& run,
+                    const std::function<void(const DeadlineVerdict&)>& callback) {
+  if (run.job.deadline_at_ms() == 0) return callback({});
+  workload.sample_new_run(run, [&workload, run, callback] {
+    ForecastInput input = run;
+    input.job.clear_is_deadline_infeasible();
+    input.sample = workload.get_sampler().find_shared_sample(run.job);
+    judge_after_listing(workload, input, kMaxAdmissionCacheAge, callback);
+  });
+}
+
+nlohmann::json format_slack(int64_t deadline_at_ms, int64_t finish_at_ms) {
+  return {{"slack_s", 1e-3 * static_cast<double>(deadline_at_ms - finish_at_ms)},
+          {"meets_deadline", finish_at_ms <= deadline_at_ms}};
+}
+
+}  // namespace parareal::api
