@@ -24,6 +24,8 @@ so fine solves give every released state again, bit for bit.
   therefore remembers the last slice that requested a pin. Storing that with the pin would cost a metadata write per start state in every run, so pins that predate the process wait for the run's end instead.
 - A client that reads a running run can lose the race against each release. It repeats once, with the kept states only.
 - With `keep_every_slices = 1`, the status showed `thinned: false` forever. A history's client waited for it.
+- A retry starts with its source's count. If the source was deleted before the import, the retry's own latest slices were listed as released. It now lowers the count,
+  which is safe because no node unpins anything before the record has more slices than that.
 
 ## Figures
 

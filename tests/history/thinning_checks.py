@@ -41,7 +41,13 @@ def check_released_states(run: RunTimeline, reference: Reference) -> Iterator[st
             is_partial = operation.response["files"]["has_partial_label"]
             if not run.may_release(index) or (is_partial and not run.is_sequential()):
                 yield f"slice_index={index} must be kept, but {operation.describe()} omits it"
-    statuses = [each for each in run.observations if "thinned_slice_count" in each.fields]
+    # A retry whose source is deleted solves and thins the missing slices itself.
+    reused_count = run.get_reused_count()
+    statuses = [
+        each
+        for each in run.observations
+        if "thinned_slice_count" in each.fields and each.min_saved_count >= reused_count
+    ]
     first_times_s: dict[int, float] = {}
     for each in sorted(statuses, key=lambda each: each.end_s):
         count = each.fields["thinned_slice_count"]

@@ -1,6 +1,7 @@
 #include "protocol/record/record_replica.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
@@ -453,6 +454,15 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
 
 std::optional<int> RecordReplica::find_due_thinned_count() const {
   if (!requests_thinning(state_.get_job())) return std::nullopt;
+  // A retry starts with its source's count, which must not cover the slices that it solves itself.
+  const pb::RetrySource& source = state_.get_job().retry_source();
+  if (state_.get_saved_count() < source.reused_slice_count() &&
+      state_.get_summary().state() == pb::RUN_STATE_RUNNING &&
+      context_.catalog.is_deleted(source.run_id())) {
+    const int max_count =
+        get_max_thinned_slice_count(state_.get_register(), state_.get_saved_count(), INT_MAX);
+    if (max_count < state_.get_summary().thinned_slice_count()) return max_count;
+  }
   const bool is_running = state_.get_summary().state() == pb::RUN_STATE_RUNNING;
   if (is_running && !context_.runtime.has_elapsed(thinned_at_, kThinningPeriod))
     return std::nullopt;

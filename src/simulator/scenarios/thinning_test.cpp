@@ -179,7 +179,7 @@ class EarlyThinningTest : public testing::Test {
   SimulatedCluster& cluster_ = scenario_.get_cluster();
   EventLoop& loop_ = scenario_.get_loop();
   pb::Job job_ = scenario_.get_job();
-  const std::string run_id_ = compute_run_id("thinned");
+  std::string run_id_ = compute_run_id("thinned");
 };
 
 TEST_F(EarlyThinningTest, RunningRunKeepsItsLatestTwoOutputs) {
@@ -220,6 +220,29 @@ TEST_F(EarlyThinningTest, LossOfTheLatestOutputsRepeatsOnlySlicesAfterAKeptOne) 
   });
   expect_thinned_result();
   EXPECT_GE(first_index, 16);
+}
+
+TEST_F(EarlyThinningTest, RetryThatLosesItsSourceKeepsItsLatestOutputs) {
+  submit_job();
+  wait_until_released(21);
+  cluster_.execute_request(make_cancel_request(run_id_));
+  // The retry cannot import a slice without copies.
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return parse_envelope(message).copy_request().size_bytes() == 0;
+  });
+  const pb::RunStatus retry = cluster_.execute_request(make_retry_request(run_id_)).run();
+  ASSERT_EQ(retry.thinned_slice_count(), 19);
+  cluster_.execute_request(make_delete_request(std::exchange(run_id_, retry.run_id())));
+  loop_.run_for(5s);
+  cluster_.get_network().set_filter({});
+  cluster_.wait_until_clear(
+      [&] {
+        const pb::RunStatus status = get_status();
+        EXPECT_LE(status.thinned_slice_count(), std::max(status.accepted_count() - 2, 0));
+        return status.accepted_count() < 21 ? "too few slices" : "";
+      },
+      1h);
+  expect_thinned_result();
 }
 
 TEST_F(EarlyThinningTest, DrainAndRestartsDoNotStopTheRun) {
