@@ -25,17 +25,33 @@ void* find_netcdf_symbol(const char* name);
     return function(arguments...);                                                         \
   }
 
+PARAREAL_LAZY_FUNCTION(H5Dflush);
+PARAREAL_LAZY_FUNCTION(H5Dget_chunk_storage_size);
 PARAREAL_LAZY_FUNCTION(H5Dget_create_plist);
+PARAREAL_LAZY_FUNCTION(H5Dget_num_chunks);
+PARAREAL_LAZY_FUNCTION(H5Dget_space);
+PARAREAL_LAZY_FUNCTION(H5Dget_type);
+PARAREAL_LAZY_FUNCTION(H5Dopen2);
+PARAREAL_LAZY_FUNCTION(H5Dread_chunk);
+PARAREAL_LAZY_FUNCTION(H5Dset_extent);
+PARAREAL_LAZY_FUNCTION(H5Dwrite_chunk);
 PARAREAL_LAZY_FUNCTION(H5Eset_auto2);
 PARAREAL_LAZY_FUNCTION(H5Fclose);
+PARAREAL_LAZY_FUNCTION(H5Fflush);
 PARAREAL_LAZY_FUNCTION(H5Fopen);
+PARAREAL_LAZY_FUNCTION(H5Idec_ref);
 PARAREAL_LAZY_FUNCTION(H5Iget_type);
 PARAREAL_LAZY_FUNCTION(H5Lvisit);
 PARAREAL_LAZY_FUNCTION(H5Oclose);
 PARAREAL_LAZY_FUNCTION(H5Oopen);
 PARAREAL_LAZY_FUNCTION(H5Pclose);
+PARAREAL_LAZY_FUNCTION(H5Pget_chunk);
 PARAREAL_LAZY_FUNCTION(H5Pget_external_count);
+PARAREAL_LAZY_FUNCTION(H5Pget_filter2);
 PARAREAL_LAZY_FUNCTION(H5Pget_layout);
+PARAREAL_LAZY_FUNCTION(H5Pget_nfilters);
+PARAREAL_LAZY_FUNCTION(H5Sget_simple_extent_dims);
+PARAREAL_LAZY_FUNCTION(H5Tequal);
 PARAREAL_LAZY_FUNCTION(H5check_version);
 PARAREAL_LAZY_FUNCTION(H5open);
 PARAREAL_LAZY_FUNCTION(nc__create);  // NOLINT(bugprone-reserved-identifier)
@@ -55,6 +71,7 @@ PARAREAL_LAZY_FUNCTION(nc_get_att);
 PARAREAL_LAZY_FUNCTION(nc_get_att_double);
 PARAREAL_LAZY_FUNCTION(nc_get_att_int);
 PARAREAL_LAZY_FUNCTION(nc_get_att_string);
+PARAREAL_LAZY_FUNCTION(nc_get_chunk_cache);
 PARAREAL_LAZY_FUNCTION(nc_get_vara);
 PARAREAL_LAZY_FUNCTION(nc_get_vara_double);
 PARAREAL_LAZY_FUNCTION(nc_inq_att);
@@ -83,8 +100,8 @@ PARAREAL_LAZY_FUNCTION(nc_inq_varids);
 PARAREAL_LAZY_FUNCTION(nc_inq_varname);
 PARAREAL_LAZY_FUNCTION(nc_inq_vartype);
 PARAREAL_LAZY_FUNCTION(nc_put_vara);
+PARAREAL_LAZY_FUNCTION(nc_set_chunk_cache);
 PARAREAL_LAZY_FUNCTION(nc_set_fill);
-PARAREAL_LAZY_FUNCTION(nc_set_var_chunk_cache);
 PARAREAL_LAZY_FUNCTION(nc_strerror);
 
 #undef PARAREAL_LAZY_FUNCTION

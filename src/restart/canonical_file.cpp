@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "netcdf_library/lazy_library.h"
+#include "restart/chunk_copy.h"
 #include "restart/netcdf_file.h"
 
 namespace parareal::restart {
@@ -37,25 +38,50 @@ class FileCopier {
            });
   }
 
+  // Compression takes 15 times as long as a plain copy, so stored chunks are reused if possible.
   Result<void> write_copy(const std::filesystem::path& path) {
+    std::vector<std::string> chunked_names;
+    for (const NetcdfVariable& variable : source_.get_variables()) {
+      if (variable.type != NC_STRING && !variable.chunk_shape.empty())
+        chunked_names.push_back(variable.name);
+    }
+    RETURN_IF_ERROR(create_file(path, chunked_names));
+    if (chunked_names.empty() || copy_stored_chunks(file_.path, path, chunked_names)) return {};
+    std::error_code error;
+    std::filesystem::remove(path, error);
+    return create_file(path, {});
+  }
+
+ private:
+  static std::vector<unsigned> list_filter_ids(const NetcdfVariable& variable) {
+    size_t count = 0;
+    nc_inq_var_filter_ids(variable.group_id, variable.id, &count, nullptr);
+    std::vector<unsigned> ids(count);
+    nc_inq_var_filter_ids(variable.group_id, variable.id, &count, ids.data());
+    return ids;
+  }
+
+  // Writes no values of the variables that `skipped_names` has.
+  Result<void> create_file(const std::filesystem::path& path,
+                           std::span<const std::string> skipped_names) {
     static const std::map<int, int> kCreationModes = {
         {NC_FORMAT_CLASSIC, 0},
         {NC_FORMAT_64BIT_OFFSET, NC_64BIT_OFFSET},
         {NC_FORMAT_CDF5, NC_CDF5},
         {NC_FORMAT_NETCDF4, NC_NETCDF4},
         {NC_FORMAT_NETCDF4_CLASSIC, NC_NETCDF4 | NC_CLASSIC_MODEL}};
+    const ChunkCacheLimit cache_limit;
     int target_id = 0;
     size_t buffer_size_bytes = kClassicBufferSizeBytes;
     errno = 0;
     RETURN_IF_ERROR(check_status(nc__create(path.c_str(), NC_NOCLOBBER | kCreationModes.at(format_),
                                             0, &buffer_size_bytes, &target_id)));
-    const Result<void> status = copy_content(target_id);
+    const Result<void> status = copy_content(target_id, skipped_names);
     const int close_status = nc_close(target_id);
     RETURN_IF_ERROR(status);
     return check_status(close_status);
   }
 
- private:
   bool is_hdf5() const {
     return format_ == NC_FORMAT_NETCDF4 || format_ == NC_FORMAT_NETCDF4_CLASSIC;
   }
@@ -72,7 +98,7 @@ class FileCopier {
                       file_.name, nc_strerror(status));
   }
 
-  Result<void> copy_content(int target_id) {
+  Result<void> copy_content(int target_id, std::span<const std::string> skipped_names) {
     if (!is_hdf5()) RETURN_IF_ERROR(check_status(nc_set_fill(target_id, NC_NOFILL, nullptr)));
     group_ids_[source_.get_id()] = target_id;
     for (const int group_id : source_.get_group_ids()) RETURN_IF_ERROR(define_group(group_id));
@@ -81,6 +107,7 @@ class FileCopier {
     }
     RETURN_IF_ERROR(check_status(nc_enddef(target_id)));
     for (const NetcdfVariable& variable : source_.get_variables()) {
+      if (std::ranges::count(skipped_names, variable.name) > 0) continue;
       RETURN_IF_ERROR(variable.visit_blocks(variable.get_extent(), [&](const Hyperslab& block) {
         return copy_block(variable, block);
       }));
@@ -137,12 +164,8 @@ class FileCopier {
     if (variable.chunk_shape.empty()) return {};
     RETURN_IF_ERROR(check_status(
         nc_def_var_chunking(group_id, variable.id, NC_CHUNKED, variable.chunk_shape.data())));
-    nc_set_var_chunk_cache(group_id, variable.id, kChunkCacheSizeBytes, 7, 1);
-    size_t count = 0;
-    nc_inq_var_filter_ids(variable.group_id, variable.id, &count, nullptr);
-    std::vector<unsigned> filter_ids(count);
-    nc_inq_var_filter_ids(variable.group_id, variable.id, &count, filter_ids.data());
-    for (const unsigned filter_id : filter_ids) {
+    for (const unsigned filter_id : list_filter_ids(variable)) {
+      size_t count = 0;
       nc_inq_var_filter_info(variable.group_id, variable.id, filter_id, &count, nullptr);
       std::vector<unsigned> parameters(count);
       nc_inq_var_filter_info(variable.group_id, variable.id, filter_id, &count, parameters.data());

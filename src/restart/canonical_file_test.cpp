@@ -6,6 +6,7 @@
 
 #include "common/test_directory.h"
 #include "restart/file_comparison.h"
+#include "restart/state_validation.h"
 #include "restart/testing/test_files.h"
 
 namespace parareal::restart {
@@ -82,6 +83,32 @@ TEST_F(CanonicalFileTest, KeepsGroupsStringsAndCompression) {
   EXPECT_EQ(*compare_states({&file, 1}, {&other, 1}, {}), "");
   EXPECT_LT(bytes.size(), file_size(other.path) * 1.1);
   EXPECT_TRUE(read_canonical_content(other) == bytes);
+}
+
+// HDF5 stores such a variable under another name than the dimension's.
+TEST_F(CanonicalFileTest, KeepsAVariableThatHasTheNameOfAnotherDimension) {
+  const LaunchFile file{"a", get_path("a")};
+  int file_id = 0;
+  int dimension_id = 0;
+  int variable_id = 0;
+  require_success(nc_create(file.path.c_str(), NC_NETCDF4, &file_id));
+  require_success(nc_def_dim(file_id, "depth", 37, &dimension_id));
+  require_success(nc_def_dim(file_id, "time", NC_UNLIMITED, &dimension_id));
+  require_success(nc_def_var(file_id, "depth", NC_DOUBLE, 1, &dimension_id, &variable_id));
+  const size_t index = 2;
+  double value = 1.5;
+  require_success(nc_put_var1_double(file_id, variable_id, &index, &value));
+  require_success(nc_close(file_id));
+  EXPECT_EQ(get_error_message(validate_state_file(file, {{"depth", 1.5}})), "");
+  read_canonical_content(file);
+
+  size_t record_count = 0;
+  require_success(nc_open(file.path.c_str(), NC_NOWRITE, &file_id));
+  require_success(nc_inq_dimlen(file_id, dimension_id, &record_count));
+  require_success(nc_get_var1_double(file_id, variable_id, &index, &(value = 0)));
+  require_success(nc_close(file_id));
+  EXPECT_EQ(record_count, 3);
+  EXPECT_EQ(value, 1.5);
 }
 
 TEST_F(CanonicalFileTest, LeavesOtherFilesUnchanged) {

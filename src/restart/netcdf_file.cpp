@@ -14,6 +14,7 @@ namespace parareal::restart {
 namespace {
 
 constexpr size_t kBlockValueCount = size_t{1} << 19;
+constexpr size_t kChunkCacheSizeBytes = size_t{64} << 10;
 
 enum class Format { kOther, kClassic, kHdf5 };
 
@@ -86,14 +87,18 @@ NetcdfVariable inquire_variable(int group_id, int variable_id, const std::string
   int storage = NC_CONTIGUOUS;
   std::vector<size_t> chunk_shape(variable.shape.size());
   nc_inq_var_chunking(group_id, variable_id, &storage, chunk_shape.data());
-  if (storage == NC_CHUNKED) {
-    variable.chunk_shape = chunk_shape;
-    nc_set_var_chunk_cache(group_id, variable_id, kChunkCacheSizeBytes, 7, 1);
-  }
+  if (storage == NC_CHUNKED) variable.chunk_shape = chunk_shape;
   return variable;
 }
 
 }  // namespace
+
+ChunkCacheLimit::ChunkCacheLimit() {
+  nc_get_chunk_cache(&size_bytes_, &slot_count_, &preemption_);
+  nc_set_chunk_cache(kChunkCacheSizeBytes, slot_count_, preemption_);
+}
+
+ChunkCacheLimit::~ChunkCacheLimit() { nc_set_chunk_cache(size_bytes_, slot_count_, preemption_); }
 
 Result<void> check_read_status(int status, std::string_view subject) {
   if (status == NC_NOERR) return {};
@@ -185,6 +190,7 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
   // nc_open takes a name with "://" for a URL, and a canonical path has no empty component.
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(file.path, error);
+  const ChunkCacheLimit cache_limit;
   int id = 0;
   size_t buffer_size_bytes = kClassicBufferSizeBytes;
   RETURN_IF_ERROR(

@@ -14,12 +14,25 @@
 
 namespace parareal::restart {
 
-// Blocks consist of whole chunks, and each variable has its own cache until the file is closed.
-inline constexpr size_t kChunkCacheSizeBytes = size_t{64} << 10;
 inline constexpr size_t kClassicBufferSizeBytes = size_t{64} << 10;
 
 // Converts the library's status. Any failure to read is the model's.
 Result<void> check_read_status(int status, std::string_view subject);
+
+// Gives a small cache to the variables that are opened or defined while it exists. Each keeps its
+// cache until its file is closed, and blocks consist of whole chunks. nc_set_var_chunk_cache is no
+// alternative: version 4.9.0 reopens the wrong dataset for some variables. Requires the lock.
+class ChunkCacheLimit {
+ public:
+  ChunkCacheLimit();
+  ChunkCacheLimit(const ChunkCacheLimit&) = delete;
+  ~ChunkCacheLimit();
+
+ private:
+  size_t size_bytes_ = 0;
+  size_t slot_count_ = 0;
+  float preemption_ = 0;
+};
 
 struct Hyperslab {
   std::vector<size_t> start;
