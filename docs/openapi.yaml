@@ -79,7 +79,8 @@ paths:
                   compute_demand_slots: { type: integer, description: The part that the storage nodes do not provide. }
                   solve_slots: { type: integer, description: "Those of the live, active nodes." }
                   max_slots_per_solve: { type: integer, description: Some node needs at least this many slots. }
-                  active_run_count: { type: integer }
+                  active_run_count: { type: integer, description: The started and the queued runs that are not held. }
+                  queued_run_count: { type: integer }
                   meets_deadline: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
   /v1/nodes/{node_name}/mode:
@@ -1149,6 +1150,15 @@ components:
             A saved slice of the predecessor, whose output becomes the input `initial_state`, and
             whose end becomes `first_step`. A run's job has these two instead. `last` requires a
             predecessor that has ended. A slice that is not saved gets 409.
+        predecessor_perturbation:
+          type: object
+          description: With awaits_predecessor, the noise that the start adds to the predecessor's final state.
+          required: [amplitude]
+          properties:
+            amplitude:
+              oneOf: [{ type: number }, { type: object, additionalProperties: { type: number } }]
+            seed: { type: integer, minimum: 0, maximum: 4294967295, default: 0 }
+            realization: { type: integer, minimum: 0, maximum: 4294967295, default: 0 }
         awaits_predecessor:
           type: boolean
           default: false

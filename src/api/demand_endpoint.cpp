@@ -8,16 +8,19 @@
 namespace parareal::api {
 namespace {
 
-nlohmann::json format_demand(const Workload& workload, std::optional<int64_t> deadline_ms) {
+nlohmann::json format_demand(const Workload& workload, const pb::QueueStatus& queue, std::optional<int64_t> deadline_ms) {
   const Demand demand = workload.estimate_demand({}, deadline_ms);
   const Capacity& capacity = workload.get_capacity();
   const int slot_count = demand.required_slot_count.value_or(demand.usable_slot_count);
+  size_t active_count = workload.get_active_run_count();
+  for (const auto& group : queue.omitted_groups()) active_count += group.run_count();
   nlohmann::json document{
       {"demand_slots", slot_count},
       {"compute_demand_slots", std::max(slot_count - capacity.storage_slot_count, 0)},
       {"solve_slots", capacity.solve_slot_count},
       {"max_slots_per_solve", demand.max_slots_per_solve},
-      {"active_run_count", workload.get_active_run_count()}};
+      {"queued_run_count", queue.queued_count()},
+{"active_run_count", active_count}};
   // The storage nodes' slots are of no use to a solve that fits on none of them.
   if (demand.max_slots_per_solve > capacity.max_storage_node_slot_count)
     document["compute_demand_slots"] = slot_count;
@@ -36,7 +39,7 @@ Result<void> get_demand(Service& service, const Request& request, const Responde
   const auto handle_list = [&service, deadline_ms, respond](const pb::ClientResponse& list) {
     // An incomplete list would make an autoscaler stop nodes that have work.
     const Result<void> quorum = check_list_quorum(list);
-    respond(quorum ? make_json_response(format_demand(service.workload, deadline_ms))
+    respond(quorum ? make_json_response(format_demand(service.workload, list.queue(), deadline_ms))
                    : make_error_response(quorum.error()));
   };
   service.workload.list_active_runs(forward_errors<pb::ClientResponse>(respond, handle_list));

@@ -95,7 +95,8 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
 // validated from step 0, which suffices for a provisional problem.
 void complete_job_problem(Backend& backend, const pb::Job& job,
                           const Callback<CompletedProblem>& callback) {
-  const bool needs_description = !job.deliver_to().empty();  // Delivery runs no model code.
+  // Delivery runs no model code, and a perturbed state is compared with the model's range.
+  const bool needs_description = !job.deliver_to().empty() || job.has_predecessor_perturbation();
   if (!lacks_placeholder(job))
     return complete_and_check_problem(backend, job.problem(), needs_description, callback);
   const auto handle_result = [&backend, problem = job.problem(), needs_description,

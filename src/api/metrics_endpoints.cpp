@@ -49,6 +49,7 @@ void add_protocol_metrics(MetricWriter& writer, const NodeStatistics& node) {
                     node.live_member_count);
   writer.add_sample("active_slices", "Slices that this node iterates.", node.active_slice_count);
   writer.add_sample("held_records", "Run records that this node holds.", node.held_record_count);
+  writer.add_sample("loaded_records", "Held records that are in memory.", node.loaded_record_count);
   writer.add_sample("active_records", "Held records of running runs, or with work pending.",
                     node.active_record_count);
   writer.add_sample("running_tasks", "Tasks that occupy a solve slot.", node.running_task_count);

@@ -7,6 +7,7 @@
 #include "job/job_json.h"
 #include "protocol/core/failure.h"
 #include "scheme/model/state_description.h"
+#include "scheme/model/state_perturbation.h"
 
 namespace parareal {
 namespace {
@@ -131,14 +132,9 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
 void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
                                        int input_index) {
   const auto& inputs = job.problem().model().inputs();
-  if (input_index == inputs.size()) {
-    const auto handle_jobs = [this, run_id,
-                              problem = job.problem()](Result<std::vector<pb::Job>> jobs) {
-      if (jobs) copy_release_fields(problem, *jobs->front().mutable_problem());
-      handle_validation(run_id, std::move(jobs));
-    };
-    return validator_.complete_jobs({job}, handle_jobs);
-  }
+  if (input_index == inputs.size())
+    return job.has_predecessor_perturbation() ? perturb_state(run_id, job)
+                                              : validate_job(run_id, job);
   const pb::ModelInput& input = inputs[input_index];
   pb::ClientRequest request;
   pb::ClientRequest::FetchBlob& fetch = *request.mutable_fetch_blob();
@@ -155,10 +151,47 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
                         });
 }
 
-void ContinuationStarter::handle_validation(const std::string& run_id,
-                                            Result<std::vector<pb::Job>> jobs) {
-  if (!jobs) return decline_run(run_id, jobs.error());
-  pb::Job& job = jobs->front();
+// Gives the job that a client would submit with [ensemble.perturbation] now.
+void ContinuationStarter::perturb_state(const std::string& run_id, const pb::Job& job) {
+  pb::Problem problem = job.problem();
+  *problem.mutable_initial_perturbation() = job.predecessor_perturbation();
+  const auto handle_problem = [this, run_id, job](const Result<CompletedProblem>& completed) {
+    if (!completed) return decline_run(run_id, completed.error());
+    const pb::ModelDescription description =
+        completed->model_description.value_or(pb::ModelDescription());
+    if (!description.has_perturbed_extent())
+      return decline_run(run_id, {ErrorCode::kUnavailable, "the worker gave no perturbed state"});
+    pb::Job perturbed_job = job;
+    api::set_initial_state(description.initial_state(), *perturbed_job.mutable_problem());
+    const double bound =
+        widen_inherited_bound(job.inherited_error_bound(), description.perturbed_extent());
+    perturbed_job.set_inherited_error_bound(bound);
+    perturbed_job.set_predecessor_error_bound(bound);
+    validate_job(run_id, perturbed_job, description.perturbed_extent());
+  };
+  backend_.complete_described_problem(problem, handle_problem);
+}
+
+void ContinuationStarter::validate_job(const std::string& run_id, const pb::Job& job,
+                                       const pb::StateExtent& extent) {
+  const auto handle_jobs = [this, run_id, problem = job.problem(),
+                            extent](Result<std::vector<pb::Job>> jobs) {
+    if (!jobs) return decline_run(run_id, jobs.error());
+    pb::Job& validated_job = jobs->front();
+    copy_release_fields(problem, *validated_job.mutable_problem());
+    if (validated_job.has_predecessor_perturbation()) {
+      const pb::ModelDescription& model = validated_job.model_description();
+      const Result<void> checked = check_perturbed_range(
+          decode_perturbation(validated_job.predecessor_perturbation()), extent,
+          validated_job.problem(), {model.minimum_value(), model.maximum_value()});
+      if (!checked) return fail_run(run_id, "invalid_continuation", checked.error().message);
+    }
+    handle_validation(run_id, std::move(validated_job));
+  };
+  validator_.complete_jobs({job}, handle_jobs);
+}
+
+void ContinuationStarter::handle_validation(const std::string& run_id, pb::Job job) {
   // The model may have changed while the run was queued.
   if (const Result<void> checked = consume_job_conditions(job); !checked)
     return decline_run(run_id, checked.error());

@@ -29,7 +29,10 @@ class ContinuationStarter {
   void handle_predecessor(const pb::RunStatus& run, const pb::ClientResponse& response);
   void resolve_job(const pb::RunStatus& run, const Result<pb::RunStatus>& predecessor);
   void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
-  void handle_validation(const std::string& run_id, Result<std::vector<pb::Job>> jobs);
+  void perturb_state(const std::string& run_id, const pb::Job& job);
+  void validate_job(const std::string& run_id, const pb::Job& job,
+                    const pb::StateExtent& extent = {});
+  void handle_validation(const std::string& run_id, pb::Job job);
 
   void decline_run(const std::string& run_id, const Error& error);
   void fail_run(const std::string& run_id, const std::string& code, const std::string& message);

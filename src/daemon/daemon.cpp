@@ -1,5 +1,6 @@
 #include "daemon/daemon.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,6 +32,7 @@
 #include "protocol/core/metadata_writer.h"
 #include "protocol/core/timing.h"
 #include "protocol/gossip/cluster_identity.h"
+#include "protocol/record/unloaded_records.h"
 #include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
@@ -124,6 +126,7 @@ class Daemon {
 
   ExitStatus run() {
     await_signal();
+    malloc_trim(0);  // Returns the memory of the stored state.
     const auto work_guard = asio::make_work_guard(transfer_loop_);
     const std::jthread transfer_thread([this] {
       std::ignore = nice(kBulkNiceIncrement);  // On Linux, it affects this thread only.
@@ -151,7 +154,7 @@ class Daemon {
     RETURN_IF_ERROR(store_result(lock_data_directory(directory, kLockTimeout), directory_lock_));
     // The database comes first, since it holds the format version.
     const std::filesystem::path database_path = directory / kMetadataFileName;
-    auto database = MetadataDatabase::open(database_path);
+    auto database = MetadataDatabase::open(database_path, DeferredRowFilter());
     const auto is_disk_full = [&] {
       return !database && database.error().code == ErrorCode::kResourceExhausted;
     };
@@ -162,7 +165,7 @@ class Daemon {
     RETURN_IF_ERROR(reserve);
     // A migration or a repair rewrites every row.
     while (is_disk_full() && reserve->release_space()) {
-      database = MetadataDatabase::open(database_path);
+      database = MetadataDatabase::open(database_path, DeferredRowFilter());
     }
     RETURN_IF_ERROR(database);
     Result<void> outcome = record_mount_point(config_);

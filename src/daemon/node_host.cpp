@@ -187,6 +187,23 @@ void NodeHost::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writ
   services_.metadata_committer.submit_batch(batch_id, std::move(writes));
 }
 
+void NodeHost::read_metadata(std::vector<std::string> key_prefixes,
+                             std::function<void(std::optional<MetadataRows>)> handler) {
+  const auto handle_rows = [this, handler = std::move(handler)](Result<MetadataRows> rows) {
+    if (is_stopped_) return;
+    if (rows) return handler(*std::move(rows));
+    write_log(LogLevel::kError, "cannot read metadata: " + rows.error().message);
+    handler(std::nullopt);
+  };
+  services_.metadata_committer.submit_read(
+      std::move(key_prefixes),
+      [&event_loop = services_.event_loop, handle_rows](Result<MetadataRows> rows) {
+        boost::asio::post(event_loop, [handle_rows, rows = std::move(rows)]() mutable {
+          handle_rows(std::move(rows));
+        });
+      });
+}
+
 void NodeHost::store_member_list(MemberList member_list) {
   services_.store_member_list(std::move(member_list));
 }

@@ -82,6 +82,8 @@ class NodeHost final : private Environment {
   void send_bulk_probe(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
+  void read_metadata(std::vector<std::string> key_prefixes,
+                     std::function<void(std::optional<MetadataRows>)> handler) override;
   void store_member_list(MemberList member_list) override;
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;

@@ -21,6 +21,7 @@
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "job/parameter_json.h"
+#include "job/perturbation_json.h"
 #include "job/slice_selector.h"
 #include "manifest/series.h"
 #include "parareal/model.h"
@@ -193,6 +194,16 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
   if (job.awaits_predecessor() && job.predecessor_run_id().empty()) {
     reader.refuse_value("predecessor_run_id", "a run ID, since awaits_predecessor is true");
   }
+  if (reader.get_value("predecessor_perturbation") != nullptr) {
+    JsonReader table = reader.get_object("predecessor_perturbation");
+    Perturbation perturbation = read_perturbation(table);
+    perturbation.realization_index =
+        static_cast<uint32_t>(table.get_integer("realization", 0, UINT32_MAX, 0));
+    table.refuse_unread_keys();
+    *job.mutable_predecessor_perturbation() = encode_perturbation(perturbation);
+    if (!job.awaits_predecessor())
+      reader.refuse_value("predecessor_perturbation", "it only with awaits_predecessor");
+  }
   const std::optional<int> selector = read_slice_selector(reader, "predecessor_slice");
   if (!selector) return;
   job.set_predecessor_slice(*selector);
@@ -332,6 +343,10 @@ json format_job(const pb::Job& job) {
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
   if (!job.predecessor_run_id().empty()) document["predecessor_run_id"] = job.predecessor_run_id();
   if (job.awaits_predecessor()) document["awaits_predecessor"] = true;
+  if (job.awaits_predecessor() && job.has_predecessor_perturbation()) {
+    document["predecessor_perturbation"] =
+        format_perturbation(decode_perturbation(job.predecessor_perturbation()));
+  }
   if (job.has_inherited_error_bound())
     document["inherited_error_bound"] = job.inherited_error_bound();
   if (job.has_initial_state_description()) {

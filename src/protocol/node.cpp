@@ -348,6 +348,7 @@ NodeStatistics Node::get_statistics() const {
   statistics.known_run_count = std::ssize(components_->context.catalog.get_table().get_entries());
   statistics.active_slice_count = components_->slices.get_slice_count();
   statistics.held_record_count = components_->records.get_record_count();
+  statistics.loaded_record_count = components_->records.get_loaded_record_count();
   statistics.active_record_count = components_->records.get_active_record_count();
   statistics.running_task_count = components_->scheduler.get_running_count();
   statistics.queued_task_count =

@@ -19,7 +19,8 @@ Scenario::Scenario(const ScenarioOptions& options)
       cluster_(references_,
                {.seed = options.seed,
                 .log_file = std::getenv("PARAREAL_SIMULATOR_LOG") != nullptr ? stdout : nullptr,
-                .max_started_run_count = options.max_started_run_count}),
+                .max_started_run_count = options.max_started_run_count,
+                .record_cache_slice_count = options.record_cache_slice_count}),
       run_id_(compute_run_id(kRequestId)) {
   for (int index = 0; index < options.node_count; ++index)
     cluster_.add_node({.solve_slot_count = options.solve_slot_count});

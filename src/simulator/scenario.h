@@ -18,6 +18,8 @@ struct ScenarioOptions {
   uint64_t seed = 1;
   int solve_slot_count = 1;
   int max_started_run_count = 0;
+  // Every scripted test thus loads its ended records on demand.
+  int record_cache_slice_count = 0;
 };
 
 // Setting the environment variable PARAREAL_SIMULATOR_LOG prints the event log.

@@ -28,6 +28,7 @@ ClusterOptions draw_cluster_options(uint64_t seed, std::FILE* log_file) {
   // The workload has a few runs at a time, so only such limits make it use the queue.
   if (random.draw_boolean(0.3))
     options.max_started_run_count = static_cast<int>(random.draw_integer(1, 2));
+  if (random.draw_boolean(0.5)) options.record_cache_slice_count = 0;
   return options;
 }
 

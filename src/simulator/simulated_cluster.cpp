@@ -48,6 +48,7 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   config.solve_slot_count = options.solve_slot_count;
   config.input_cache_size_bytes = options.input_cache_size_bytes;
   config.max_started_run_count = options_.max_started_run_count;
+  config.record_cache_slice_count = options_.record_cache_slice_count;
   config.models = model_ids_;
   config.heartbeat_interval = options_.heartbeat_interval;
   SimulatedNode& added = nodes_.emplace_back(context_, nodes_.size(), config, options.machine);

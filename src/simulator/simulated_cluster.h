@@ -15,6 +15,7 @@ struct ClusterOptions {
   Duration heartbeat_interval = std::chrono::seconds(1);
   NetworkConditions network = {};
   int max_started_run_count = 0;
+  int record_cache_slice_count = NodeConfig().record_cache_slice_count;
 };
 
 struct NodeOptions {

@@ -37,6 +37,23 @@ void SimulatedNode::write_metadata(uint64_t batch_id, std::vector<MetadataWrite>
   if (queued_batch_ids_.size() == 1) schedule_metadata_commit();
 }
 
+void SimulatedNode::read_metadata(std::vector<std::string> key_prefixes,
+                                  std::function<void(std::optional<MetadataRows>)> handler) {
+  post(std::chrono::microseconds(200),
+       [this, key_prefixes = std::move(key_prefixes), handler = std::move(handler)] {
+         if (loop_.get_random().draw_boolean(faults_.sync_failure_probability))
+           return handler(std::nullopt);
+         const MetadataRows& stored_rows = disk_.get_image().metadata;
+         MetadataRows rows;
+         for (const std::string& prefix : key_prefixes) {
+           for (auto row = stored_rows.lower_bound(prefix);
+                row != stored_rows.end() && row->first.starts_with(prefix); ++row)
+             rows.insert(*row);
+         }
+         handler(std::move(rows));
+       });
+}
+
 // One fsync commits all batches that were queued when it began.
 void SimulatedNode::schedule_metadata_commit() {
   post(draw_sync_duration(), [this, batch_count = queued_batch_ids_.size()] {

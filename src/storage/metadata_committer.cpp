@@ -29,13 +29,26 @@ void MetadataCommitter::submit_file_write(std::function<void()> write_file) {
   condition_.notify_one();
 }
 
+void MetadataCommitter::submit_read(std::vector<std::string> key_prefixes, ReadHandler handler) {
+  const std::lock_guard lock(mutex_);
+  queued_reads_.emplace_back(
+      [this, key_prefixes = std::move(key_prefixes), handler = std::move(handler)] {
+        handler(database_->read_rows(key_prefixes));
+      });
+  condition_.notify_one();
+}
+
 void MetadataCommitter::run(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  const auto has_work = [this] { return !queued_group_.batch_ids.empty() || queued_file_write_; };
+  const auto has_work = [this] {
+    return !queued_group_.batch_ids.empty() || queued_file_write_ || !queued_reads_.empty();
+  };
   while (condition_.wait(lock, stop_token, has_work)) {
     Group group = std::exchange(queued_group_, {});
     const std::function<void()> write_file = std::exchange(queued_file_write_, nullptr);
+    const auto reads = std::exchange(queued_reads_, {});
     lock.unlock();
+    for (const std::function<void()>& read_rows : reads) read_rows();
     if (write_file) write_file();
     if (group.batch_ids.empty() || stop_token.stop_requested()) {
       lock.lock();

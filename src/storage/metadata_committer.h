@@ -34,6 +34,9 @@ class MetadataCommitter {
   // Replaces an earlier `write_file` that has not started.
   void submit_file_write(std::function<void()> write_file);
 
+  using ReadHandler = std::function<void(Result<MetadataValues>)>;
+  // Calls `handler` on the committer's thread. The rows include all acknowledged batches.
+  void submit_read(std::vector<std::string> key_prefixes, ReadHandler handler);
   // Whether the latest commit failed.
   bool is_failing() const { return is_failing_; }
   const SyncStatistics& get_statistics() const { return statistics_; }
@@ -55,8 +58,9 @@ class MetadataCommitter {
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  Group queued_group_;                       // Guarded by `mutex_`.
-  std::function<void()> queued_file_write_;  // Guarded by `mutex_`.
+  Group queued_group_;                               // Guarded by `mutex_`.
+  std::function<void()> queued_file_write_;          // Guarded by `mutex_`.
+  std::vector<std::function<void()>> queued_reads_;  // Guarded by `mutex_`.
   std::jthread thread_;
 };
 

@@ -85,15 +85,15 @@ Result<void> replace_damaged_file(const std::filesystem::path& path,
 
 }  // namespace
 
-Result<std::unique_ptr<MetadataDatabase>> MetadataDatabase::open(
-    const std::filesystem::path& path) {
+Result<std::unique_ptr<MetadataDatabase>> MetadataDatabase::open(const std::filesystem::path& path,
+                                                                 const RowFilter& omits_row) {
   // A process that died between its write and its fsync left a commit in the page cache only.
   if (const auto outcome = sync_path(path.string() + "-wal");
       !outcome && outcome.error().code != ErrorCode::kNotFound) {
     return outcome.error();
   }
   std::unique_ptr<MetadataDatabase> database(new MetadataDatabase(path));
-  Result<MetadataValues> values = database->load_values();
+  Result<MetadataValues> values = database->load_values(omits_row);
   if (!values && values.error().code == ErrorCode::kDataLoss) {
     values = database->rebuild_file(database->initial_damage_.emplace(values.error()));
   }
@@ -115,6 +115,20 @@ Result<void> MetadataDatabase::commit(const MetadataChanges& changes) {
   return error;
 }
 
+Result<MetadataValues> MetadataDatabase::read_rows(const std::vector<std::string>& key_prefixes) {
+  const Result<SqliteConnection*> connection = get_connection();
+  RETURN_IF_ERROR(connection);
+  MetadataValues values;
+  for (const std::string& key_prefix : key_prefixes) {
+    const Result<void> outcome = read_prefixed_rows(**connection, key_prefix, values);
+    if (outcome) continue;
+    Error error = outcome.error();
+    if (error.code == ErrorCode::kDataLoss) RETURN_IF_ERROR(rebuild_file(error));
+    return error;
+  }
+  return values;
+}
+
 Result<SqliteConnection*> MetadataDatabase::get_connection() {
   if (connection_) return connection_.get();
   Result<SqliteConnection> connection = open_connection(path_, kPragmas);
@@ -129,7 +143,7 @@ Result<SqliteConnection*> MetadataDatabase::get_connection() {
   return connection_.get();
 }
 
-Result<MetadataValues> MetadataDatabase::load_values() {
+Result<MetadataValues> MetadataDatabase::load_values(const RowFilter& omits_row) {
   const Result<SqliteConnection*> connection = get_connection();
   RETURN_IF_ERROR(connection);
   const auto table_name = (*connection)->query_text("SELECT name FROM sqlite_schema");
@@ -151,8 +165,9 @@ Result<MetadataValues> MetadataDatabase::load_values() {
   } else {
     version = read_format_version(**connection);
     RETURN_IF_ERROR(version);
+    if (*version == kDiskFormatVersion)
+      return read_verified_rows(**connection, *version, omits_row);
     values = read_verified_rows(**connection, *version);
-    if (*version == kDiskFormatVersion) return values;
   }
   RETURN_IF_ERROR(values);
   migrate_rows(*values, *version);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "storage/metadata_table.h"
 
@@ -17,7 +18,9 @@ namespace parareal {
 class MetadataDatabase {
  public:
   // Creates, migrates or repairs the file as necessary. Fails with kConflict for a later format.
-  static Result<std::unique_ptr<MetadataDatabase>> open(const std::filesystem::path& path);
+  // The initial values may lack the rows that `omits_row` selects.
+  static Result<std::unique_ptr<MetadataDatabase>> open(const std::filesystem::path& path,
+                                                        const RowFilter& omits_row = {});
 
   // The rows that `open` found, verified and durable. A second call returns none.
   MetadataValues take_initial_values() { return std::exchange(initial_values_, {}); }
@@ -28,12 +31,16 @@ class MetadataDatabase {
   // kDataLoss, the file is repaired and a retry can succeed.
   Result<void> commit(const MetadataChanges& changes);
 
+  // Returns the rows with any of these prefixes. After kDataLoss, the file is repaired and a retry
+  // can succeed.
+  Result<MetadataValues> read_rows(const std::vector<std::string>& key_prefixes);
+
  private:
   explicit MetadataDatabase(std::filesystem::path path) : path_(std::move(path)) {}
 
   // Opens the file unless it is open.
   Result<SqliteConnection*> get_connection();
-  Result<MetadataValues> load_values();
+  Result<MetadataValues> load_values(const RowFilter& omits_row);
   // Returns the rows of the new file, and appends what it did to the message of `damage`.
   Result<MetadataValues> rebuild_file(Error& damage);
   Result<void> apply_changes(const MetadataChanges& changes);

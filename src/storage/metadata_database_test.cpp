@@ -87,6 +87,15 @@ class MetadataDatabaseTest : public testing::Test {
   MetadataValues values_{{kJoinKey, ""}};
 };
 
+TEST_F(MetadataDatabaseTest, OmittedRowsAreReadOnDemand) {
+  const auto database = *MetadataDatabase::open(
+      path_, [](const std::string& key, const MetadataValues&) { return key >= "key010"; });
+  EXPECT_EQ(database->take_initial_values().rbegin()->first, "key009");
+  MetadataValues expected(values_.find("key010"), values_.find("key020"));
+  expected["key199"] = values_["key199"];
+  EXPECT_TRUE(*database->read_rows({"key01", "key199", "absent"}) == expected);
+}
+
 TEST_F(MetadataDatabaseTest, AlteredOrMissingRowIsDetectedAndTheOthersAreKept) {
   int index = 0;
   for (const char* change : {"UPDATE metadata SET value = x'00'", "UPDATE metadata SET key = x'00'",

@@ -139,7 +139,8 @@ Result<void> write_format_version(SqliteConnection& connection) {
   return connection.execute_sql(fmt::format("PRAGMA user_version = {}", kDiskFormatVersion));
 }
 
-Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version) {
+Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version,
+                                          const RowFilter& omits_row) {
   if (format_version < kMinChecksummedFormatVersion || format_version > kDiskFormatVersion) {
     return make_error(ErrorCode::kDataLoss, "format_version={}; expected {} to {}", format_version,
                       kMinChecksummedFormatVersion, kDiskFormatVersion);
@@ -153,6 +154,7 @@ Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int form
     const uint64_t checksum = compute_row_checksum(row.key, row.value, format_version);
     altered_row_count += row.checksum != checksum;
     checksum_sum += checksum;
+    if (omits_row && omits_row(row.key, values)) return;
     values.emplace_hint(values.end(), std::move(row.key), std::move(row.value));
   }));
   const Result<uint64_t> total_checksum = read_total_checksum(connection);
@@ -161,6 +163,26 @@ Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int form
   return make_error(ErrorCode::kDataLoss,
                     "altered_row_count={} and total_checksum={:016x}; expected 0 and {:016x}",
                     altered_row_count, checksum_sum, *total_checksum);
+}
+
+Result<void> read_prefixed_rows(SqliteConnection& connection, const std::string& key_prefix,
+                                MetadataValues& values) {
+  std::string end_key = key_prefix;
+  ++end_key.back();
+  const auto query = connection.prepare_statement(
+      "SELECT key, value, checksum FROM metadata WHERE key >= ? AND key < ?");
+  RETURN_IF_ERROR(query);
+  if (!bind_parameter(query->get(), 1, key_prefix) || !bind_parameter(query->get(), 2, end_key))
+    return connection.get_error();
+  int status = SQLITE_OK;
+  while ((status = sqlite3_step(query->get())) == SQLITE_ROW) {
+    Row row = get_row(query->get());
+    if (row.checksum != compute_row_checksum(row.key, row.value))
+      return make_error(ErrorCode::kDataLoss, "the row with key={:?} is altered", row.key);
+    values.emplace(std::move(row.key), std::move(row.value));
+  }
+  if (status != SQLITE_DONE) return connection.get_error();
+  return {};
 }
 
 Result<SalvagedRows> salvage_rows(SqliteConnection& connection) {

@@ -2,6 +2,7 @@
 // format.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -20,6 +21,9 @@ using MetadataValues = std::map<std::string, std::string>;
 // An absent value erases its key.
 using MetadataChanges = std::map<std::string, std::optional<std::string>>;
 
+// Whether to omit a row from a result, given the result's rows with lower keys.
+using RowFilter = std::function<bool(const std::string& key, const MetadataValues& earlier_rows)>;
+
 // Replaces the table, of any format version, by one that has `values`, in one transaction.
 Result<void> create_metadata_table(SqliteConnection& connection, const MetadataValues& values);
 // The caller begins and ends the transaction.
@@ -30,7 +34,12 @@ Result<void> write_format_version(SqliteConnection& connection);
 // Fails with kDataLoss if SQLite's integrity check fails.
 Result<void> check_structure(SqliteConnection& connection);
 // Also fails with kDataLoss if the schema is damaged, or a row is altered, missing or stale.
-Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version);
+Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version,
+                                          const RowFilter& omits_row = {});
+// Adds the rows with this prefix, whose last byte is below 0xff. Fails with kDataLoss for an
+// altered one.
+Result<void> read_prefixed_rows(SqliteConnection& connection, const std::string& key_prefix,
+                                MetadataValues& values);
 
 struct SalvagedRows {
   MetadataValues values;

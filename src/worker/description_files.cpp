@@ -1,6 +1,7 @@
 #include "worker/description_files.h"
 
 #include "scheme/model/model_description.h"
+#include "scheme/model/state_perturbation.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
@@ -15,6 +16,14 @@ Result<void> write_array(const std::string& path_prefix, int index,
   const auto checksum = write_blob_file(get_output_path(path_prefix, index), std::as_bytes(values));
   if (!checksum) return Error{ErrorCode::kUnavailable, checksum.error().message};
   return {};
+}
+
+Result<pb::Blob> write_state(const std::string& path_prefix, const std::vector<double>& state) {
+  RETURN_IF_ERROR(write_array(path_prefix, kInitialStateIndex, state));
+  pb::Blob blob;
+  blob.set_digest(compute_digest(state));
+  blob.set_size_bytes(std::ssize(state) * int64_t{sizeof(double)});
+  return blob;
 }
 
 Result<void> commit_file(BlobStore& store, const std::filesystem::path& path, const pb::Blob& blob,
@@ -46,11 +55,30 @@ Result<pb::Blob> write_initial_state_file(ModelInstance& model, const std::strin
   std::vector<double> state(model.get_info().value_count);
   RETURN_IF_ERROR(model.write_initial_state(state));
   RETURN_IF_ERROR(model.check_results());
-  RETURN_IF_ERROR(write_array(path_prefix, kInitialStateIndex, state));
-  pb::Blob blob;
-  blob.set_digest(compute_digest(state));
-  blob.set_size_bytes(std::ssize(state) * int64_t{sizeof(double)});
-  return blob;
+  return write_state(path_prefix, state);
+}
+
+Result<void> write_perturbed_state_file(ModelInstance& model, const pb::Problem& problem,
+                                        const std::string& path_prefix,
+                                        pb::ModelDescription& description) {
+  Result<ModelDescription> unperturbed =
+      read_model_description(model, /*includes_initial_state=*/true);
+  RETURN_IF_ERROR(unperturbed);
+  const Perturbation perturbation = decode_perturbation(problem.initial_perturbation());
+  const Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, unperturbed->fields);
+  RETURN_IF_ERROR(amplitudes);
+  if (problem.model().has_command() || amplitudes->size() != unperturbed->initial_state.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the state of model.name={} is no array that can be perturbed",
+                      problem.model().name());
+  }
+  const std::vector<double> state =
+      add_noise(perturbation, *amplitudes, std::move(unperturbed->initial_state));
+  const Result<pb::Blob> blob = write_state(path_prefix, state);
+  RETURN_IF_ERROR(blob);
+  *description.mutable_initial_state() = *blob;
+  *description.mutable_perturbed_extent() = measure_extent(problem, state);
+  return {};
 }
 
 Result<std::vector<BlobHandle>> commit_description_files(BlobStore& store,

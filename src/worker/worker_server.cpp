@@ -186,6 +186,9 @@ class WorkerServer {
     }
     Result<pb::ModelDescription> fields = write_field_files(**model_, path_prefix);
     RETURN_IF_ERROR(fields);
+    if (problem_.has_initial_perturbation())
+      RETURN_IF_ERROR(
+          write_perturbed_state_file(**model_, response.problem(), path_prefix, *fields));
     *response.mutable_model_description() = *std::move(fields);
     return (*model_)->check_results();
   }

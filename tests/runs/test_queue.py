@@ -87,6 +87,17 @@ def test_invalid_list_parameter_is_named(busy_cluster, query):
     assert query.partition("=")[0] in response.body["error"]["message"]
 
 
+def test_demand_counts_the_whole_queue(start_cluster):
+    cluster = start_cluster(2, "--solve-slots", 0)
+    restart_with_keys(cluster, max_started_runs=STARTED_LIMIT)
+    with ThreadPoolExecutor(4) as executor:
+        list(
+            executor.map(lambda index: submit_to_node(cluster, 0, LONG_JOB, str(index)), range(80))
+        )
+    expected = {"active_run_count": 80, "queued_run_count": 78, "demand_slots": 80}
+    wait_until(lambda: expected.items() <= cluster.read_json("cluster", "demand").items())
+
+
 def test_queued_runs_survive_a_power_cut_and_complete_without_a_paused_node(start_cluster):
     cluster = start_cluster(5)
     restart_with_keys(cluster, max_started_runs=STARTED_LIMIT)

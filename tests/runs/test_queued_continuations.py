@@ -1,5 +1,6 @@
 """A continuation of an active run is queued, and the cluster starts or fails it."""
 
+import json
 import sys
 
 import parareal
@@ -134,15 +135,53 @@ def test_failure_propagates_along_a_chain(cluster, make_job, command, expected_c
 
 def test_operation_that_needs_the_final_state_is_refused(cluster, make_job, tmp_path):
     first_id = cluster.submit(make_job(**SLOW_JOB))
-    for command, options, keys in (
-        ("serial", ["--raw", tmp_path / "raw"], {}),
-        ("run", ["--in-process"], {}),
-        ("submit", [], {"ensemble": {"perturbation": {"count": 2, "amplitude": 0.1}}}),
-    ):
-        job_path = make_job(**LATER_JOB, **keys, continue_from=first_id)
+    for command, options in (("serial", ["--raw", tmp_path / "raw"]), ("run", ["--in-process"])):
+        job_path = make_job(**LATER_JOB, continue_from=first_id)
         result = cluster.run(command, job_path, *options, exit_code=2)
         assert "needs its final state" in result.stderr
     cluster.run("cancel", first_id)
+
+
+@pytest.mark.parametrize("model", [{"grid": [16, 12, 6]}, {"name": "soil-heat", "layers": 20}])
+def test_perturbed_ensemble_behind_its_spin_up_equals_a_later_one(cluster, make_job, model):
+    first_id = cluster.submit(make_job(**FIRST_JOB | {"tolerance": 1e-3}, model=model))
+    cluster.run("hold", first_id)
+
+    def submit_ensemble(request_id, exit_code=0, **keys):
+        ensemble = {"perturbation": {"count": 2, "amplitude": 0.01} | keys}
+        path = make_job(**LATER_JOB, name="member", continue_from=first_id, ensemble=ensemble)
+        options = ["--request-id", f"{first_id}-{request_id}", "--json"]
+        result = cluster.run("submit", path, *options, exit_code=exit_code)
+        return result.stderr if exit_code else list(map(json.loads, result.stdout.splitlines()))
+
+    members = submit_ensemble("early")
+    run_ids = [member["run_id"] for member in members]
+    assert all(member["awaits_predecessor"] for member in members)
+    assert [member["run_id"] for member in submit_ensemble("early")] == run_ids
+    assert "another job" in submit_ensemble("early", exit_code=2, seed=1)
+    assert "amplitude.salt" in submit_ensemble("typo", exit_code=2, amplitude={"salt": 1})
+    cluster.run("release", first_id)
+    cluster.run("wait", *run_ids)
+
+    assert [member["run_id"] for member in submit_ensemble("early")] == run_ids
+    expected_ids = [member["run_id"] for member in submit_ensemble("late")]
+    cluster.run("wait", *expected_ids)
+    for key in ("problem_sha256", "error_bound"):
+        values = [cluster.read_json("status", run_id)[key] for run_id in run_ids + expected_ids]
+        assert values[:2] == values[2:]
+    assert list_digests(cluster, run_ids[1]) == list_digests(cluster, expected_ids[1])
+    assert list_digests(cluster, run_ids[0]) != list_digests(cluster, run_ids[1])
+    cluster.run("verify", run_ids[0], "--serial")
+
+
+def test_queued_perturbation_beyond_the_range_of_the_model_fails_the_member(cluster, make_job):
+    first_id = cluster.submit(make_job(**FIRST_JOB, model={"name": "cooling"}))
+    cluster.run("hold", first_id)
+    ensemble = {"perturbation": {"count": 1, "amplitude": 1e6}}
+    job_path = make_job(**LATER_JOB, continue_from=first_id, ensemble=ensemble)
+    run_id = submit_queued_job(cluster, job_path)
+    cluster.run("release", first_id)
+    assert wait_for_error_code(cluster, run_id) == "invalid_continuation"
 
 
 def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_path):

@@ -21,7 +21,7 @@ Result<ContinuationSource> parse_continuation_source(const json& document,
                                                      const std::filesystem::path& job_directory) {
   // The API has these keys, and the client derives them.
   for (const char* key : {"inherited_error_bound", "predecessor_run_id", "predecessor_slice",
-                          "initial_state_description"}) {
+                          "predecessor_perturbation", "initial_state_description"}) {
     if (!document.contains(key)) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "unknown key {}; a job file takes it from the run or the restart file in "

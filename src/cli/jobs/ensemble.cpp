@@ -5,14 +5,13 @@
 #include <ranges>
 
 #include "job/json_reader.h"
+#include "job/perturbation_json.h"
 
 namespace parareal::cli {
 namespace {
 
 using nlohmann::json;
 
-constexpr double kMinAmplitude = 1e-100;
-constexpr double kMaxAmplitude = 1e100;
 constexpr std::array<std::string_view, 2> kCombinationNames{"zip", "product"};
 
 struct ValueList {
@@ -107,18 +106,7 @@ Result<void> add_variants(json document, const std::vector<ValueList>& lists, bo
 
 std::vector<Perturbation> read_perturbations(JsonReader& reader) {
   std::vector<Perturbation> perturbations(reader.get_integer("count", 1, kMaxMemberCount));
-  Perturbation perturbation;
-  if (const json* table = reader.get_value("amplitude");
-      table && table->is_object() && !table->empty()) {
-    JsonReader amplitudes = reader.get_object("amplitude");
-    for (const std::string& name : amplitudes.get_unread_keys()) {
-      perturbation.variable_amplitudes[name] =
-          amplitudes.get_number(name, kMinAmplitude, kMaxAmplitude);
-    }
-  } else {
-    perturbation.amplitude = reader.get_number("amplitude", kMinAmplitude, kMaxAmplitude);
-  }
-  perturbation.seed = static_cast<uint32_t>(reader.get_integer("seed", 0, UINT32_MAX, 0));
+  Perturbation perturbation = read_perturbation(reader);
   reader.refuse_unread_keys();
   for (Perturbation& realization : perturbations) {
     realization = perturbation;

@@ -125,13 +125,18 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
                                      "[ensemble.perturbation] cannot change the files of a command "
                                      "model; vary a seed in model.variables"});
     }
-    RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
+    if (member.get_problem().model().has_command())
+      RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
   }
   StatePerturber perturber;
   const auto perturb_member = [&](int offset) -> Result<void> {
     if (members[offset].predecessor_error) return {};
-    return perturber.perturb_initial_state(
-        ensemble.perturbations[(first_index + offset) / variant_count], members[offset]);
+    const Perturbation& perturbation =
+        ensemble.perturbations[(first_index + offset) / variant_count];
+    if (members[offset].job.awaits_predecessor())
+      return StatePerturber::defer_perturbation(perturbation, /*checks_variables=*/offset == 0,
+                                                members[offset]);
+    return perturber.perturb_initial_state(perturbation, members[offset]);
   };
   RETURN_IF_ERROR(
       run_in_parallel(end_index - first_index, choose_thread_count(members), perturb_member));

@@ -6,15 +6,9 @@
 #include <mutex>
 
 #include "cli/jobs/loaded_job.h"
+#include "scheme/model/state_perturbation.h"
 
 namespace parareal::cli {
-
-struct Perturbation {
-  double amplitude = 0;  // Of every variable; 0 if the job gives a table.
-  std::map<std::string, double> variable_amplitudes;  // That table.
-  uint32_t seed = 0;
-  uint32_t realization_index = 0;
-};
 
 // Thread-safe. Serves one ensemble, whose members share their amplitudes and unperturbed states.
 class StatePerturber {
@@ -24,6 +18,10 @@ class StatePerturber {
   // range of the model's error bounds. Calls describe_model. A
   // resubmission with a stored request ID needs the same noise in every release.
   Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job);
+
+  // For a job that awaits its predecessor: leaves the noise to the node that starts it.
+  static Result<void> defer_perturbation(const Perturbation& perturbation, bool checks_variables,
+                                         LoadedJob& job);
 
  private:
   struct UnperturbedState {

@@ -196,7 +196,7 @@ Result<void> check_failure_domains(const Membership& membership) {
 }
 
 Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
-  int64_t available_bytes = -count_reserved_disk_bytes(context);
+  int64_t available_bytes = 0;
   int unreachable_count = 0;
   int64_t unreachable_bytes = 0;
   for (const pb::Member* member : context.membership.get_roster()) {
@@ -208,6 +208,9 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
       unreachable_bytes += free_bytes > 0 ? free_bytes : storage_bytes;  // 0 is unknown.
     }
   }
+  // This total also has the runs whose records are lost, but needs no pass over the queue.
+  if (storage_bytes <= available_bytes - context.catalog.get_active_storage_bytes()) return {};
+  available_bytes -= count_reserved_disk_bytes(context);
   if (storage_bytes <= available_bytes) return {};
   if (storage_bytes <= available_bytes + unreachable_bytes) {
     return make_error(ErrorCode::kUnavailable,

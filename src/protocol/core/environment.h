@@ -41,6 +41,8 @@ struct MetadataWrite {
   std::optional<std::string> value;  // Absent to erase the key.
 };
 
+using MetadataRows = std::map<std::string, std::string>;
+
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
 
 enum class TaskFailure {
@@ -76,12 +78,11 @@ class Environment {
   // Applies `writes` atomically, after all earlier ones. Node::handle_metadata_written(batch_id)
   // follows once they are fsynced. A failed write is retried and never acknowledged.
   virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
-  // Returns the rows with this key prefix, as of the acknowledged writes or later ones. Returns
-  // nothing if one of them is unreadable. Unlike the other functions, it may wait for the disk.
-  virtual std::optional<std::map<std::string, std::string>> read_metadata(
-      const std::string& /*key_prefix*/) {
-    return std::nullopt;
-  }
+  // Reads the rows with any of these key prefixes, including all acknowledged writes. Calls
+  // `handler` later, as an event of its own, with nothing after an I/O error. Damaged rows are
+  // absent.
+  virtual void read_metadata(std::vector<std::string> /*key_prefixes*/,
+                             std::function<void(std::optional<MetadataRows>)> /*handler*/) {}
   // Replaces StoredState::member_list, which outlives the disk. May fail silently.
   virtual void store_member_list(MemberList member_list) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with

@@ -30,6 +30,8 @@ struct NodeConfig {
   int solve_slot_count = 1;
   int max_started_run_count = 0;  // 0 derives it from the cluster's solve slots.
   int max_active_run_count = kMaxUnfinishedRunCount;
+  // Idle records of ended and queued runs leave the memory beyond this many slices in total.
+  int record_cache_slice_count = 32'768;
   std::string cpu_class{};
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
   int64_t input_cache_size_bytes = int64_t{1} << 30;

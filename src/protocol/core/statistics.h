@@ -11,6 +11,7 @@ struct NodeStatistics {
   int64_t member_count = 0;
   int64_t known_run_count = 0;  // In the catalog.
   int64_t active_slice_count = 0;
+  int64_t loaded_record_count = 0;
   int64_t held_record_count = 0;
   int64_t active_record_count = 0;  // The held records that get ticks.
   int64_t running_task_count = 0;

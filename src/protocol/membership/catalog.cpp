@@ -39,6 +39,7 @@ Catalog::Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredS
     table_.restore(summary.run_id(), summary);
     if (has_ended(summary.run_id())) continue;
     active_run_ids_.insert(summary.run_id());
+    active_storage_bytes_ += summary.storage_bytes();
     if (!summary.awaits_start()) active_table_.restore(summary.run_id(), summary);
   }
 }
@@ -89,6 +90,8 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   const bool has_same_state = known && known->state() == summary.state() &&
                               known->is_deleted() == summary.is_deleted() &&
                               known->awaits_start() == summary.awaits_start();
+  if (known && is_active(*known)) active_storage_bytes_ -= known->storage_bytes();
+  if (is_active(summary)) active_storage_bytes_ += summary.storage_bytes();
   table_.put(summary.run_id(), summary, is_rumor);
   if (is_active(summary) && !summary.awaits_start()) {
     active_table_.restore(summary.run_id(), summary);

@@ -43,6 +43,8 @@ class Catalog {
   int get_thinned_slice_count(const std::string& run_id) const;
   // Whether the run has ended or awaits its start. Its record then needs no ticks.
   bool is_dormant(const std::string& run_id) const;
+  // The sum of storage_bytes over the runs that have not ended.
+  int64_t get_active_storage_bytes() const { return active_storage_bytes_; }
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 
@@ -82,6 +84,7 @@ class Catalog {
   std::map<std::string, Retention> retentions_;  // By run ID.
   std::vector<ExpiryListener> expiry_listeners_;
   std::set<std::string> active_run_ids_;
+  int64_t active_storage_bytes_ = 0;
   std::vector<Listener> listeners_;
   std::vector<Listener> summary_listeners_;
 };

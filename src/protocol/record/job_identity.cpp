@@ -39,6 +39,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_inherited_error_bound();
   copy.clear_predecessor_error_bound();
   copy.clear_predecessor_slice();
+  copy.clear_predecessor_perturbation();
   copy.clear_inherits_output();
   copy.clear_inherits_edges();
   copy.clear_is_sampling_explicit();
@@ -132,6 +133,12 @@ bool has_valid_placeholder(const pb::Job& job, const pb::Job& stored_job) {
 // A queued job starts from its predecessor's final state, and from no other.
 bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
   const bool has_same_id = job.predecessor_run_id() == stored_job.predecessor_run_id();
+  // Once both jobs have their initial states, those show any perturbation.
+  if ((job.awaits_predecessor() || stored_job.awaits_predecessor()) &&
+      job.predecessor_perturbation().SerializeAsString() !=
+          stored_job.predecessor_perturbation().SerializeAsString()) {
+    return false;
+  }
   if (job.awaits_predecessor()) return has_same_id && has_valid_placeholder(job, stored_job);
   if (stored_job.awaits_predecessor()) return has_same_id && !job.has_other_initial_state();
   // Release 0dc9f34 stored no predecessor.

@@ -30,6 +30,9 @@ class RecordReplica {
   const RecordState& get_state() const { return state_; }
   bool is_caught_up() const { return sync_.is_caught_up(); }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
+  void restore_confirmed_count(int count) { sync_.restore_confirmed_count(count); }
+  // Whether no call to another holder and no request is outstanding.
+  bool is_idle() const { return !sync_.is_calling() && !has_pending_requests(); }
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
   const PartLossCheck& get_part_losses() const { return part_losses_; }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/data_set_record.h"
@@ -13,6 +14,8 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kActivityTimeout{1};
+// The memory of a replica without slices.
+constexpr int kRecordSizeInSlices = 8;
 // Each live holder leaves a start to those before it for this long.
 constexpr Intervals kStartHedgeDelay{1.5};
 
@@ -44,6 +47,9 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     if (!is_valid_register(stored.decided(), stored.decided().summary().run_id())) continue;
     if (stored.is_unverified()) {
       verifier_.add_record(stored, stored_state);
+    } else if (const std::string& run_id = stored.decided().summary().run_id();
+               can_unload_record(stored, context.catalog.find(run_id))) {
+      unloaded_.add_stored_record(run_id);
     } else {
       load_replica(std::move(stored), stored_state);
     }
@@ -58,6 +64,9 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
       }
     };
     context.messenger.set_run_handler(body_case, [=, this](const pb::Envelope& message) {
+      if (unloaded_.find(message.run_id()))
+        return unloaded_.run_when_loaded(message.run_id(),
+                                         std::bind_front(handle_message, message));
       if (!verifier_.contains(message.run_id())) return handle_message(message);
       verifier_.defer_call(message.run_id(), std::bind_front(handle_message, message));
     });
@@ -69,6 +78,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
     const std::string& run_id = summary.run_id();
     if (unpublished_run_ids_.erase(run_id) > 0) ticks_.resume(run_id);
+    if (unloaded_.mark_outdated(run_id)) return maintenance_.enqueue(run_id);
     if (lacks_register(run_id)) return request_register(run_id);
     if (!replicas_.contains(run_id)) return;
     maintenance_.enqueue(run_id);
@@ -78,7 +88,72 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     if (lacks_register(run_id)) request_register(run_id);
   }
   queue.set_start_handler(std::bind_front(&RecordService::start_due_run, this));
-  runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
+  runs.set_record_reader(std::bind_front(&RecordService::read_record, this),
+                         std::bind_front(&UnloadedRecords::run_when_loaded, &unloaded_));
+}
+
+void RecordService::handle_loaded_record(const std::string& run_id,
+                                         const UnloadedRecords::Entry& entry,
+                                         std::optional<RecordState> state, bool is_intact) {
+  if (!is_intact) {
+    context_.runtime.write_log(LogLevel::kWarning, "the stored record of run_id={} is damaged",
+                               run_id);
+    // As after an old disk, the replica counts in no quorum until it has caught up.
+    recovered_run_ids_.insert(run_id);
+    checked_boot_id_ = 0;
+    maintenance_.enqueue(run_id);
+  }
+  if (!state) return;
+  auto replica =
+      std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
+                                      *std::move(state), entry.is_caught_up && is_intact);
+  if (is_intact) replica->restore_confirmed_count(entry.confirmed_count);
+  replicas_[run_id] = std::move(replica);
+  use_times_[run_id] = context_.runtime.get_time();
+}
+
+void RecordService::unload_replicas() {
+  const auto get_size = [](const RecordReplica& replica) {
+    return kRecordSizeInSlices + std::ssize(replica.get_state().get_slices());
+  };
+  int64_t excess_size = -context_.runtime.get_config().record_cache_slice_count;
+  std::vector<std::pair<Instant, const RecordReplica*>> idle_replicas;
+  for (const auto& [run_id, replica] : replicas_) {
+    if (ticks_.contains(run_id) || maintenance_.is_admitted(run_id) || !replica->is_idle() ||
+        fetching_run_ids_.contains(run_id) ||
+        !context_.metadata.is_durable(replica->get_state().get_write_position()) ||
+        !can_unload_record(replica->get_state().get_stored_record(),
+                           context_.catalog.find(run_id))) {
+      continue;
+    }
+    excess_size += get_size(*replica);
+    const auto use_time = use_times_.find(run_id);
+    idle_replicas.emplace_back(use_time == use_times_.end() ? kDistantPast : use_time->second,
+                               replica.get());
+  }
+  std::ranges::stable_sort(idle_replicas, {}, [](const auto& entry) { return entry.first; });
+  for (const auto& [use_time, replica] : idle_replicas) {
+    if (excess_size <= 0) return;
+    excess_size -= get_size(*replica);
+    const std::string run_id = replica->get_state().get_run_id();
+    unloaded_.add_replica(*replica);
+    use_times_.erase(run_id);
+    replicas_.erase(run_id);
+  }
+}
+
+// Unless its own copies are in doubt, a holder has work only for the records in which it acts.
+void RecordService::enqueue_unloaded_records() {
+  const uint64_t boot_id = context_.membership.get_self().process().boot_id();
+  const bool needs_all = std::exchange(checked_boot_id_, boot_id) != boot_id;
+  for (const auto& [run_id, entry] : unloaded_.get_entries()) {
+    const std::vector<std::string> names = get_live_holder_names(
+        context_.membership, context_.catalog.find(run_id)->holders(), /*max_count=*/1);
+    if (needs_all || !entry.is_caught_up || names.empty() ||
+        names.front() == context_.runtime.get_name()) {
+      maintenance_.enqueue(run_id);
+    }
+  }
 }
 
 void RecordService::load_replica(pb::StoredRecord stored, const StoredState& stored_state) {
@@ -122,6 +197,11 @@ std::string RecordService::find_held_run_id() const {
   for (const auto& [run_id, replica] : replicas_) {
     if (is_created(replica->get_state().get_summary()) && !replica->has_expired()) return run_id;
   }
+  for (const auto& [run_id, entry] : unloaded_.get_entries()) {
+    const pb::RunSummary& summary = *context_.catalog.find(run_id);
+    if (!summary.is_deleted() && is_holder(summary, context_.membership.get_self_reference()))
+      return run_id;
+  }
   const std::vector<pb::RunSummary> unverified_runs = verifier_.list_summaries();
   return unverified_runs.empty() ? "" : unverified_runs.front().run_id();
 }
@@ -129,14 +209,23 @@ std::string RecordService::find_held_run_id() const {
 void RecordService::recover_votes(const pb::RunSummary& summary) {
   pb::Register base;
   *base.mutable_summary() = summary;
-  if (RecordReplica* replica = open_replica(summary.run_id(), base)) replica->restart_catch_up();
+  unloaded_.run_when_loaded(summary.run_id(), [this, base] {
+    if (RecordReplica* replica = open_replica(base.summary().run_id(), base))
+      replica->restart_catch_up();
+  });
 }
 
 void RecordService::handle_tick() {
   context_.run_ages.handle_tick();
   verifier_.handle_tick();
   maintenance_.handle_tick();
-  if (ticks_.take_invalidation()) {
+  for (const std::string& run_id : ticks_.take_due_run_ids()) maintenance_.enqueue(run_id);
+  const bool has_view_changed = ticks_.take_view_change();
+  if ((has_view_changed && ticks_.take_storage_change()) ||
+      checked_boot_id_ != context_.membership.get_self().process().boot_id()) {
+    enqueue_unloaded_records();
+  }
+  if (has_view_changed) {
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
     for (const auto& [run_id, replica] : replicas_) {
       if (context_.catalog.is_dormant(run_id)) maintenance_.enqueue(run_id);
@@ -153,10 +242,13 @@ void RecordService::handle_tick() {
     }
     check_old_disk_recovery();
   }
+  if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod)) unload_replicas();
 }
 
 void RecordService::check_old_disk_recovery() {
   if (context_.membership.has_old_disk(context_.runtime.get_name()) && context_.is_caught_up &&
+      std::ranges::all_of(unloaded_.get_entries(),
+                          [](const auto& entry) { return entry.second.is_caught_up; }) &&
       std::ranges::all_of(replicas_,
                           [](const auto& entry) { return entry.second->is_caught_up(); }) &&
       std::ranges::none_of(context_.catalog.get_table().get_entries(),
@@ -171,6 +263,7 @@ bool RecordService::erase_if_expired(const std::string& run_id) {
   replica.erase();
   context_.run_ages.erase_run(run_id);
   replicas_.erase(run_id);
+  use_times_.erase(run_id);
   ticks_.suspend(run_id);
   maintenance_.set_calling(run_id, /*is_calling=*/false);
   maintenance_.release(run_id, /*should_retry=*/false);
@@ -186,6 +279,9 @@ void RecordService::start_due_run(const std::string& run_id, Instant due_at) {
       !context_.runtime.has_elapsed(due_at, {holder_index * kStartHedgeDelay.count})) {
     return;
   }
+  if (unloaded_.find(run_id)) {
+    return unloaded_.run_when_loaded(run_id, [=, this] { start_due_run(run_id, due_at); });
+  }
   if (lacks_register(run_id)) return fetch_register(run_id);
   RecordReplica* replica = find_replica(run_id);
   if (!replica || !starting_run_ids_.insert(run_id).second) return;
@@ -194,7 +290,9 @@ void RecordService::start_due_run(const std::string& run_id, Instant due_at) {
 }
 
 void RecordService::maintain_record(const std::string& run_id) {
-  if (lacks_register(run_id)) {
+  if (unloaded_.find(run_id)) {
+    unloaded_.run_when_loaded(run_id, [this, run_id] { maintain_record(run_id); });
+  } else if (lacks_register(run_id)) {
     fetch_register(run_id);
   } else if (!replicas_.contains(run_id)) {
     maintenance_.release(run_id, /*should_retry=*/false);
@@ -209,6 +307,7 @@ bool RecordService::lacks_register(const std::string& run_id) {
       !is_holder(*published, context_.membership.get_self_reference())) {
     return false;
   }
+  if (const UnloadedRecords::Entry* entry = unloaded_.find(run_id)) return entry->is_outdated;
   const RecordReplica* replica = find_replica(run_id);
   return !replica || is_newer_summary(*published, replica->get_state().get_summary());
 }
@@ -219,6 +318,7 @@ void RecordService::request_register(const std::string& run_id) {
 }
 
 void RecordService::fetch_register(const std::string& run_id) {
+  if (unloaded_.find(run_id)) return unloaded_.run_when_loaded(run_id, [] {});
   std::vector<std::string> names =
       get_live_holder_names(context_.membership, context_.catalog.find(run_id)->holders());
   std::erase(names, context_.runtime.get_name());
@@ -241,7 +341,9 @@ void RecordService::fetch_register(const std::string& run_id) {
 
 RecordReplica* RecordService::find_replica(const std::string& run_id) {
   const auto replica = replicas_.find(run_id);
-  return replica == replicas_.end() ? nullptr : replica->second.get();
+  if (replica == replicas_.end()) return nullptr;
+  use_times_[run_id] = context_.runtime.get_time();
+  return replica->second.get();
 }
 
 bool RecordService::is_fenced_for(const std::string& run_id) {
@@ -251,6 +353,7 @@ bool RecordService::is_fenced_for(const std::string& run_id) {
 }
 
 RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::Register& decided) {
+  CHECK(!unloaded_.find(run_id), "run_id={} would replace its unloaded record", run_id);
   if (RecordReplica* replica = find_replica(run_id)) return replica;
   const pb::RunSummary* published = context_.catalog.find(run_id);
   if (!is_valid_register(decided, run_id) || verifier_.contains(run_id) ||
@@ -286,7 +389,7 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
     return true;
   }
   RecordReplica* replica = find_replica(query.run_id());
-  if (!replica) return false;
+  if (!replica) return unloaded_.find(query.run_id()) != nullptr;
   const RecordState& state = replica->get_state();
   if (!is_created(state.get_summary())) {
     if (state.get_acceptor().has_accepted_value()) {

@@ -9,6 +9,7 @@
 #include "protocol/queue/run_queue.h"
 #include "protocol/record/record_replica.h"
 #include "protocol/record/record_verifier.h"
+#include "protocol/record/unloaded_records.h"
 
 namespace parareal {
 
@@ -17,12 +18,13 @@ class RecordService {
   RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs, BlobRestorer& copies,
                 RunQueue& queue, const StoredState& stored_state);
 
-  size_t get_record_count() const { return replicas_.size(); }
+  size_t get_record_count() const { return replicas_.size() + unloaded_.get_entries().size(); }
+  size_t get_loaded_record_count() const { return replicas_.size(); }
   size_t get_active_record_count() const;
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
-  // The latest version that this node has, or nullptr.
+  // The latest version that this node has of a data set, or nullptr.
   const pb::Register* find_register(const std::string& run_id) const;
   // Returns a run of whose record this node is a holder, or an empty string.
   std::string find_held_run_id() const;
@@ -34,6 +36,12 @@ class RecordService {
 
  private:
   void load_replica(pb::StoredRecord stored, const StoredState& stored_state);
+  void handle_loaded_record(const std::string& run_id, const UnloadedRecords::Entry& entry,
+                            std::optional<RecordState> state, bool is_intact);
+  // Unloads the idle replicas that were used least recently, down to record_cache_slice_count.
+  void unload_replicas();
+  void enqueue_unloaded_records();
+  // Returns nullptr for an unloaded record too.
   RecordReplica* find_replica(const std::string& run_id);
   // Whether this node is fenced, and the run is new. A record that exists may need this node to
   // move.
@@ -76,6 +84,10 @@ class RecordService {
   std::set<std::string> recovered_run_ids_;
   Instant active_runs_checked_at_ = kDistantPast;
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
+  UnloadedRecords unloaded_{context_, std::bind_front(&RecordService::handle_loaded_record, this)};
+  std::unordered_map<std::string, Instant> use_times_;  // Of the replicas, by run ID.
+  uint64_t checked_boot_id_ = 0;
+  Instant unloaded_at_ = kDistantPast;
 };
 
 }  // namespace parareal

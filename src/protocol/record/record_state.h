@@ -44,6 +44,7 @@ class RecordState {
   RecordState(MetadataWriter& metadata, pb::StoredRecord stored, const StoredState& stored_state);
 
   const std::string& get_run_id() const { return get_summary().run_id(); }
+  const pb::StoredRecord& get_stored_record() const { return stored_; }
   const pb::Register& get_register() const { return stored_.decided(); }
   const pb::RunSummary& get_summary() const { return get_register().summary(); }
   const pb::Job& get_job() const { return get_register().definition().job(); }

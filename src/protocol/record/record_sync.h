@@ -35,6 +35,8 @@ class RecordSync {
   bool may_have_lost_record() const { return may_have_lost_record_; }
   // The largest saved count that was confirmed here.
   int get_confirmed_count() const { return confirmed_count_; }
+  // For a replica that this process has unloaded and loaded again.
+  void restore_confirmed_count(int count) { confirmed_count_ = count; }
   // Whether a majority of the holders has reported that the run ended at least `age_ms` ago.
   bool has_majority_age(int64_t age_ms) const;
   // The greatest age for which has_majority_age would hold, extrapolated from the live holders'

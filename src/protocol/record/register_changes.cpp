@@ -43,6 +43,7 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
   if (request.has_model_description())
     *job.mutable_model_description() = request.model_description();
   job.clear_awaits_predecessor();
+  if (job.has_predecessor_perturbation()) job.set_has_other_initial_state(true);
   if (job.has_inherited_error_bound()) {
     job.set_inherited_error_bound(request.inherited_error_bound());
     job.set_predecessor_error_bound(request.predecessor_error_bound());

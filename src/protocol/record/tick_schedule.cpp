@@ -1,24 +1,47 @@
 #include "protocol/record/tick_schedule.h"
 
-#include <algorithm>
+#include "protocol/core/hashing.h"
+#include "protocol/placement/placement.h"
 
 namespace parareal {
 
 void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> delay_ms) {
   run_ids_.erase(run_id);
   if (!delay_ms) return;
-  steady_deadline_ms_ =
-      std::min(steady_deadline_ms_, context_.runtime.get_steady_time_ms() + *delay_ms);
+  int64_t& deadline_ms = deadlines_ms_[run_id];
+  deadline_queue_.erase({deadline_ms, run_id});
+  deadline_ms = context_.runtime.get_steady_time_ms() + *delay_ms;
+  deadline_queue_.emplace(deadline_ms, run_id);
 }
 
-bool TickSchedule::take_invalidation() {
-  const uint64_t view_version = context_.membership.get_view_version();
-  if (std::exchange(view_version_, view_version) == view_version &&
-      context_.runtime.get_steady_time_ms() < steady_deadline_ms_) {
-    return false;
+std::vector<std::string> TickSchedule::take_due_run_ids() {
+  std::vector<std::string> run_ids;
+  while (!deadline_queue_.empty() &&
+         deadline_queue_.begin()->first <= context_.runtime.get_steady_time_ms()) {
+    run_ids.push_back(deadline_queue_.extract(deadline_queue_.begin()).value().second);
+    deadlines_ms_.erase(run_ids.back());
   }
-  steady_deadline_ms_ = kNoDeadlineMs;
-  return true;
+  return run_ids;
+}
+
+bool TickSchedule::take_view_change() {
+  const uint64_t view_version = context_.membership.get_view_version();
+  return std::exchange(view_version_, view_version) != view_version;
+}
+
+bool TickSchedule::take_storage_change() {
+  const Membership& membership = context_.membership;
+  uint64_t hash = membership.get_roster_hash();
+  for (const pb::Member* member : membership.get_roster()) {
+    const pb::NodeReference node = make_reference(*member);
+    hash = compute_hash(
+        fmt::format("{} {} {} {} {} {} {} {} {}", node.SerializeAsString(), member->process().boot_id(), member->mode_version(),
+                    member->is_fenced(), member->process().failure_domain(),
+                    member->process().is_disk_full(), membership.is_alive(node),
+                    membership.needs_replacement(node), membership.has_bad_links(node.name())),
+        hash);
+  }
+  return std::exchange(storage_hash_, hash) != hash;
 }
 
 }  // namespace parareal

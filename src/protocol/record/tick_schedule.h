@@ -2,7 +2,7 @@
 // node does not grow with its history.
 #pragma once
 
-#include <limits>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -21,17 +21,22 @@ class TickSchedule {
   void suspend(const std::string& run_id, std::optional<int64_t> delay_ms = {});
   std::vector<std::string> get_run_ids() const { return {run_ids_.begin(), run_ids_.end()}; }
 
-  // Whether the membership has changed or a deadline has passed since the last call.
-  // The caller must then check every replica.
-  bool take_invalidation();
+  bool contains(const std::string& run_id) const { return run_ids_.contains(run_id); }
+  // The runs whose `delay_ms` has elapsed since the last call.
+  std::vector<std::string> take_due_run_ids();
+  // Whether the membership has changed since the last call. The caller must then check every
+  // replica.
+  bool take_view_change();
+  // Likewise, but only for the changes that matter to a record without pending work.
+  bool take_storage_change();
 
  private:
-  static constexpr int64_t kNoDeadlineMs = std::numeric_limits<int64_t>::max();
-
   NodeContext& context_;
   std::set<std::string> run_ids_;
   uint64_t view_version_ = 0;
-  int64_t steady_deadline_ms_ = kNoDeadlineMs;
+  uint64_t storage_hash_ = 0;
+  std::map<std::string, int64_t> deadlines_ms_;  // Steady time, by run ID.
+  std::set<std::pair<int64_t, std::string>> deadline_queue_;
 };
 
 }  // namespace parareal

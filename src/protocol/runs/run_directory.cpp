@@ -375,8 +375,9 @@ RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange&
       exchange_(exchange),
       parts_(context, blobs, exchange, std::bind_front(&RunDirectory::locate_part_copies, this)),
       unused_call_(context.runtime, [] {}) {
-  context.messenger.set_run_handler(pb::Envelope::kRunQuery,
-                                    std::bind_front(&RunDirectory::handle_query, this));
+  context.messenger.set_run_handler(pb::Envelope::kRunQuery, [this](const pb::Envelope& message) {
+    record_loader_(message.run_id(), [this, message] { handle_query(message); });
+  });
 }
 
 std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {

@@ -166,7 +166,12 @@ class RunDirectory {
 
   // The run is cached while the pointer is held, and for a while after.
   std::shared_ptr<Run> get_run(const std::string& run_id);
-  void set_record_reader(RecordReader reader) { record_reader_ = std::move(reader); }
+  // Calls the callback once the reader can add everything that the run's record has.
+  using RecordLoader = std::function<void(const std::string& run_id, Callback callback)>;
+  void set_record_reader(RecordReader reader, RecordLoader loader) {
+    record_reader_ = std::move(reader);
+    record_loader_ = std::move(loader);
+  }
   // Whether this node has a decided version of the run's record.
   bool has_record(const std::string& run_id) const;
   // The largest state of any cached run.
@@ -188,6 +193,7 @@ class RunDirectory {
   PartFetcher parts_;
   std::map<std::string, std::shared_ptr<Run>> runs_;
   RecordReader record_reader_;
+  RecordLoader record_loader_;
   DeferredCall unused_call_;  // `maintain` polls instead.
 };
 

@@ -50,6 +50,44 @@ TEST(RunCountTest, EndedRunGetsNoTicksButIsStillRepairedAndExpires) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RunCountTest, EndedRecordLeavesTheMemoryAndComputeNodesDoNotLoadIt) {
+  Scenario scenario;
+  scenario.submit_job();
+  const pb::RunStatus completed = scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  scenario.get_cluster().add_node({.role = pb::NODE_ROLE_COMPUTE});
+  for (int index = 0; index < 50; ++index) {
+    scenario.get_loop().run_for(100ms);
+    ASSERT_EQ(scenario.sum_statistic(&NodeStatistics::loaded_record_count), 0);
+  }
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 5);
+  // An unloaded replica has still caught up, so a bare majority answers at once.
+  for (const int index : {0, 1}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(scenario.get_status().accepted_count(), completed.slice_count());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RunCountTest, RowsThatAreLostWhileARecordIsUnloadedAreRestored) {
+  for (const std::string prefix : {"saved/", "record/"}) {
+    Scenario scenario;
+    scenario.submit_job();
+    const pb::RunStatus completed = scenario.wait_until_complete();
+    scenario.get_loop().run_for(1min);
+    const auto count_rows = [&](int index) {
+      return std::ranges::count_if(scenario.get_node(index).get_disk().get_image().metadata,
+                                   [&](const auto& row) { return row.first.starts_with(prefix); });
+    };
+    for (const int index : {0, 1}) {
+      scenario.get_node(index).get_disk().corrupt_metadata(
+          [&](const std::string& key) { return key.starts_with(prefix); });
+    }
+    EXPECT_EQ(scenario.get_status().accepted_count(), completed.slice_count());
+    scenario.get_loop().run_for(30s);
+    for (const int index : {0, 1}) EXPECT_EQ(count_rows(index), count_rows(2)) << prefix;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 // The bytes that all nodes send during 100 concurrent deletions among `run_count` ended runs.
 size_t measure_deletion_bytes(int run_count) {
   constexpr int kDeletionCount = 100;

@@ -1,0 +1,1 @@
+"""A night of thousands of small runs on five storage nodes."""
