@@ -8,7 +8,8 @@
 namespace parareal::api {
 namespace {
 
-nlohmann::json format_demand(const Workload& workload, const pb::QueueStatus& queue, std::optional<int64_t> deadline_ms) {
+nlohmann::json format_demand(const Workload& workload, const pb::QueueStatus& queue,
+                             std::optional<int64_t> deadline_ms) {
   const Demand demand = workload.estimate_demand({}, deadline_ms);
   const Capacity& capacity = workload.get_capacity();
   const int slot_count = demand.required_slot_count.value_or(demand.usable_slot_count);
@@ -20,7 +21,7 @@ nlohmann::json format_demand(const Workload& workload, const pb::QueueStatus& qu
       {"solve_slots", capacity.solve_slot_count},
       {"max_slots_per_solve", demand.max_slots_per_solve},
       {"queued_run_count", queue.queued_count()},
-{"active_run_count", active_count}};
+      {"active_run_count", active_count}};
   // The storage nodes' slots are of no use to a solve that fits on none of them.
   if (demand.max_slots_per_solve > capacity.max_storage_node_slot_count)
     document["compute_demand_slots"] = slot_count;

@@ -75,8 +75,13 @@ void Scheduler::handle_overtaken(TaskId task_id, Duration other_time) {
   const Runtime& runtime = context_.runtime;
   ScheduledTask& task = entry->second;
   const Duration active_time = task.get_active_time(runtime.get_time());
-  if (!task.has_started() || !TaskDeadline(runtime, *task.run, other_time).has_expired(active_time))
+  // A probe can only show a model fault. A node that has one needs its slots for its own slices.
+  if (!task.has_started() ||
+      !TaskDeadline(runtime, *task.run, other_time).has_expired(active_time) ||
+      !context_.membership.can_compute_despite_links(runtime.get_name(),
+                                                     get_model_id(task.run->get_problem()))) {
     return cancel(task_id);
+  }
   task.handler = [](const TaskOutcome&) {};
   task.is_stealable = task.can_be_hedged = false;
   task.probe_end_time = active_time + get_probe_timeout(runtime, *task.run, other_time);

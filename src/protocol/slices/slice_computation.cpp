@@ -189,6 +189,9 @@ void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& o
     *record.mutable_result() = *outcome.result;
     log_.add_result(record);
     if (!outcome.thief_name.empty()) add_source(outcome.thief_name);
+    // The thief may have refused an output just before it computed that.
+    for (const pb::Blob& output : outcome.result->outputs())
+      services_.exchange.forget_refusals(output.digest());
     // In an active run, a hung task causes a model fault instead, which moves the slice.
     has_hedge_won_repair_ = is_repair_ && !outcome.thief_name.empty() &&
                             services_.context.catalog.has_ended(run_->get_id());
