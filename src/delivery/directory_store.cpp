@@ -26,16 +26,20 @@ class DirectoryStore final : public ObjectStore {
     return write_file(key, std::bind_front(write_content, content));
   }
 
+  // A killed writer's temporary file would otherwise become part of a delivered restart directory.
   Result<void> write_stream(const std::string& key, int64_t size_bytes,
                             const StreamReader& read_bytes) override {
-    return write_file(key, [&](const fs::path& path) -> Result<void> {
-      const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
-      RETURN_IF_ERROR(file);
-      return read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
-        if (write_exactly(file->get(), std::as_bytes(std::span(part)))) return {};
-        return make_errno_error("write", path);
-      });
-    });
+    return write_file(
+        key,
+        [&](const fs::path& path) -> Result<void> {
+          const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
+          RETURN_IF_ERROR(file);
+          return read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
+            if (write_exactly(file->get(), std::as_bytes(std::span(part)))) return {};
+            return make_errno_error("write", path);
+          });
+        },
+        remove_other_uploads);
   }
 
   // A writer creates its temporary file, removes those of the others, compares and renames. Of two
@@ -108,7 +112,9 @@ class DirectoryStore final : public ObjectStore {
     for (fs::directory_iterator entry(own_path.parent_path(), error);
          !error && entry != fs::directory_iterator(); entry.increment(error)) {
       const fs::path& path = entry->path();
-      if (path == own_path || !path.filename().string().starts_with(kUploadPrefix)) continue;
+      if (path == own_path || path.extension() != own_path.extension() ||
+          !path.filename().string().starts_with(kUploadPrefix))
+        continue;
       if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_errno_error("remove", path);
     }
     if (!error) return {};

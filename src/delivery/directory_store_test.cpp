@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "common/parallel_loop.h"
 #include "common/test_directory.h"
 #include "delivery/object_store.h"
@@ -24,6 +26,19 @@ TEST(DirectoryStoreTest, ConcurrentReplacementsLoseNoUpdate) {
   };
   ASSERT_TRUE(run_parallel_loop(kIncrementCount, /*thread_count=*/3, increment_counter));
   EXPECT_EQ(read_counter(), std::to_string(kIncrementCount));
+}
+
+TEST(DirectoryStoreTest, StreamRemovesTheTemporaryFileOfAKilledWriter) {
+  const TemporaryDirectory directory;
+  const std::shared_ptr<ObjectStore> store = open_directory_store(directory.get_path());
+  ASSERT_TRUE(store->write_object("state/.upload.96e1c08c208cbfe5.tmp", "torn"));
+  ASSERT_TRUE(store->write_object("state/.uploads", "a model's file"));
+  ASSERT_TRUE(store->write_stream("state/restart", /*size_bytes=*/8,
+                                  [](std::span<std::byte>) { return Result<void>(); }));
+  std::set<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "state"))
+    names.insert(entry.path().filename());
+  EXPECT_EQ(names, (std::set<std::string>{".uploads", "restart"}));
 }
 
 }  // namespace

@@ -74,14 +74,14 @@ def _select_more_advanced(left: Observation, right: Observation) -> Observation:
 
 def check_queued_state(run: RunTimeline) -> Iterator[str]:
     """Unless held, a run is not queued once a client has seen it running, or a saved slice."""
-    # A retry takes over its slices while it is queued.
-    reused_count = run.get_reused_count()
+    # A queued retry takes over slices, and the replay of a lost one goes on to its successor.
+    max_queued_count = math.inf if run.get_reused_count() else 0
     # A slice list reports both active states as running.
     started_s = min(
         (
             each.end_s
             for each in run.observations
-            if each.min_saved_count > reused_count
+            if each.min_saved_count > max_queued_count
             or (each.state == "running" and each.operation.kind != "slices")
         ),
         default=math.inf,
@@ -90,7 +90,9 @@ def check_queued_state(run: RunTimeline) -> Iterator[str]:
     releases = filter(is_successful, run.select_operations("release"))
     released_s = min((each.end_s for each in releases), default=math.inf)
     for observation in run.observations:
-        has_started = observation.min_saved_count > reused_count or observation.start_s > started_s
+        has_started = (
+            observation.min_saved_count > max_queued_count or observation.start_s > started_s
+        )
         may_be_held = held_s < observation.end_s and observation.start_s < released_s
         if observation.state == "queued" and has_started and not may_be_held:
             yield f"{observation.operation.describe()} is queued, but started by {started_s:.3f}"
