@@ -1,5 +1,6 @@
 """The checks of docs/restart-checks.md, on a cluster and in `model check`."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,7 @@ from support.command_models import (
     write_command_job,
     write_counter_job,
 )
-from support.harness import Client, Cluster
+from support.harness import Client, Cluster, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -146,3 +147,15 @@ def test_stopped_rank_is_ended(tmp_path: Path) -> None:
     script = "#!/bin/sh\n/bin/sh -c 'kill -STOP $$'\necho {{increment}}\n"
     detail = read_check_failure(write_counter_job(tmp_path / "job.toml", script=script))
     assert "its process 'sh' has been stopped" in detail
+
+
+def test_later_slices_are_launched_once(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """A node starts the next slice before its owner asks, so both must form the same task."""
+    cluster = start_cluster(1, "--solve-slots", 2)  # No other node can hedge a launch.
+    script = COUNTER_SCRIPT + "echo launch to step {{end_step}}.\n"
+    cost = {"step_cost_us": 100_000, "mode": "sleep"}
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", {}, script, cost=cost))
+    wait_until(lambda: "launch to step 8." in cluster.run("logs", run_id).stdout)
+    assert cluster.run("logs", run_id).stdout.count("launch to step 6.") == 1

@@ -42,6 +42,9 @@ void Scheduler::continue_run(const ScheduledTask& finished, const pb::TaskResult
   ScheduledTask task;
   task.run = finished.run;
   task.task = make_fine_task(slice_index, result.outputs(0));
+  // As in the predecessor's accepted message, or the owner's task would be another one.
+  *task.task.mutable_checked_output_kinds() = finished.task.checked_output_kinds();
+  task.task.mutable_checked_output_kinds()->MergeFrom(result.checked_output_kinds());
   task.handler = [](const TaskOutcome&) {};
   task.is_stealable = false;
   const double transfer_s = estimate_transfer_time_s(result.outputs(0).size_bytes(),
