@@ -113,8 +113,8 @@ Result<json> RunSelector::list_runs(ClusterClient& client, const ListOptions& op
   json runs = json::array();
   if (run_ids->empty()) RETURN_IF_ERROR(append_runs(client, query, options.newest_count, runs));
   for (const std::string& run_id : *run_ids)
-    RETURN_IF_ERROR(
-        append_runs(client, query + "&id_prefix=" + run_id, options.newest_count, runs));
+    RETURN_IF_ERROR(append_runs(client, fmt::format("{}&id_prefix={}", query, run_id),
+                                options.newest_count, runs));
   return runs;
 }
 

@@ -151,6 +151,7 @@ class EnsembleWriter {
                               {{"standard_name", "realization"}, {"long_name", "ensemble member"}}),
         indexes);
     std::vector<std::string> coordinate_names;
+    coordinate_names.reserve(coordinates_.size() + provenance_.size());
     for (const auto& [key, values] : coordinates_)
       coordinate_names.push_back(write_member_values(key, values));
     for (const auto& [key, values] : provenance_)
