@@ -153,9 +153,13 @@ def test_later_slices_are_launched_once(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     """A node starts the next slice before its owner asks, so both must form the same task."""
-    cluster = start_cluster(1, "--solve-slots", 2)  # No other node can hedge a launch.
+    cluster = start_cluster(2)
+    # Only this node has enough slots, so no other can hedge a launch.
+    cluster.start_compute_node("wide", solve_slots=4)
+    wait_until(lambda: len(cluster.send_request(0, "GET", "/v1/cluster").body["nodes"]) == 3)
     script = COUNTER_SCRIPT + "echo launch to step {{end_step}}.\n"
     cost = {"step_cost_us": 100_000, "mode": "sleep"}
-    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", {}, script, cost=cost))
+    job_path = write_counter_job(tmp_path / "job.toml", {}, script, cost=cost, slots_per_solve=2)
+    run_id = cluster.complete_run(job_path)
     wait_until(lambda: "launch to step 8." in cluster.run("logs", run_id).stdout)
     assert cluster.run("logs", run_id).stdout.count("launch to step 6.") == 1
