@@ -47,3 +47,17 @@ continuations safe to repeat, and lets a continuation find its predecessor's ret
 
 Of 3,000 seeds from 10,000, one failed: two attempts of one retry read the source before and after a change, built different jobs, and the second was refused as "another job". A
 conflict now reads the existing retry. Seed 399 found [an older bug](bugs/old-roster-behind-slow-links.md).
+
+With the queue, one of 3,000 seeds from 12,000 failed, and is not fixed. A node declined a slice for a full disk, got it back 6 s later, and solved it again although its substitute had saved it, since it
+polls the progress only every 20 s. That costs one solve, and involves no control request. Asking the record again whenever a slice regains its ownership should end it.
+
+## Measurements
+
+One run each, on 5 local nodes of one slot, on a 32-core host with a load average of 80.
+
+| Operation | Time |
+|---|---|
+| `retry` of a multilevel run with 155 of 256 slices of 393 KB saved, into a full queue | 1.8 s, with all slices imported. After the deletion of its source, it ended with the digests of an uninterrupted run. |
+| `hold` of 1,500 members | 8.6 s |
+| `retry` of 1,429 members; `delete` of all 2,929 runs | 19 s; 29 s |
+| `list --ensembles`; `list --ensemble` of 1,500 members | 0.03 s; 0.3 s |
