@@ -59,12 +59,15 @@ Result<void> InputFiles::copy_blob(const pb::InputDemand& demand,
     RETURN_IF_ERROR(input);
     file = get_blob_file(*input);
   }
-  if (std::cmp_not_equal(file.size_bytes, bytes.size())) {
+  // Earlier releases accepted an input that ends with part of a value, and ignored those bytes.
+  const int64_t surplus_size_bytes = file.size_bytes - std::ssize(bytes);
+  if (surplus_size_bytes < 0 || surplus_size_bytes >= int64_t{sizeof(double)}) {
     return make_error(ErrorCode::kInvalidArgument,
                       "its blob has size_bytes={}; expected {} from its shape", file.size_bytes,
                       bytes.size());
   }
   RETURN_IF_ERROR(read_blob_file(file, [&](std::span<const std::byte> chunk) {
+    chunk = chunk.first(std::min(chunk.size(), bytes.size()));
     std::memcpy(bytes.data(), chunk.data(), chunk.size());
     bytes = bytes.subspan(chunk.size());
     return Result<void>();
