@@ -53,6 +53,11 @@ validation sees only `create`, and would make equal jobs differ.
 Memory could have been a second dimension of the slot ledger. A solve instead takes more slots on a node whose memory is the limit, which stealing and queue delays
 already understand. That alone misses suspended tasks, so the node also sums the memory of all started ones. The forecast knows neither.
 
+## Overlap
+
+The slices of an unsplit sequential run went to their owners in turn, so each solve waited for a whole transfer: three slices took 62 s with transfers of 20 s.
+A run with a large state is now resident like a command model's, and its transfers follow the solves instead of separating them.
+
 ## Not done
 
 - A gang cannot solve a state above 128 MiB: its coordinator holds several whole states, and a tile is one frame.

@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import Any
 
 import parareal
 import pytest
@@ -134,6 +135,27 @@ def test_slow_drain_resumes_after_its_sources_are_killed(
     assert 2 in find_copies(cluster, sha256)
     assert read_metric(cluster, 2, "resumed_blob_bytes_total") >= 12 * MIB
     cluster.run("verify", run_id)
+
+
+def test_next_slice_computes_while_its_start_state_is_sent(
+    start_cluster: StartCluster, make_job: MakeJob, job_keys: dict[str, Any]
+) -> None:
+    cluster = start_cluster(2)
+    install_link_proxies(cluster)
+    cluster.link_proxies.rates_bytes_s.update({(0, 1): MIB, (1, 0): MIB})
+    # The submission copies no initial state of this size.
+    model = job_keys["model"] | {"shape": [17, 1024, 1024]}
+    cost = {"step_cost_us": 1e6, "mode": "sleep"}
+    run_id = cluster.submit(make_job(steps=2, slices=2, model=model, cost=cost))
+
+    def has_solved_both_slices(node_index: int) -> bool:
+        events = cluster.send_request(node_index, "GET", "/v1/trace").body["traceEvents"]
+        return sum(event["ph"] == "X" and event["name"].startswith("fine") for event in events) >= 2
+
+    wait_until(lambda: has_solved_both_slices(0) or has_solved_both_slices(1))
+    assert cluster.get_status(run_id)["accepted_count"] == 0
+    cluster.link_proxies.rates_bytes_s.clear()
+    cluster.run("wait", run_id)
 
 
 def test_clients_resume_a_download_that_is_cut_repeatedly(

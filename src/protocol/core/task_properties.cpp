@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/large_blob.h"
 #include "scheme/selection/method.h"
 #include "scheme/selection/model_id.h"
 
@@ -18,7 +19,8 @@ int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index)
 
 bool is_resident(const pb::Job& job) {
   const pb::Problem& problem = job.problem();
-  return (problem.slots_per_solve() > 1 || has_command_model(problem)) &&
+  return (problem.slots_per_solve() > 1 || has_command_model(problem) ||
+          is_large_blob(problem.state_size_bytes())) &&
          get_method(problem) == Method::kSequential &&
          get_max_split_count(job, pb::TASK_KIND_FINE, 0) == 1;
 }

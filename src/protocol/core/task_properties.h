@@ -19,7 +19,8 @@ inline bool is_arithmetic(const pb::Task& task) {
 
 // The most slots over which a task of this kind and solver can be split.
 int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index);
-// Whether the job's solves form one sequence of wide or external tasks, which stays on a node.
+// Whether the job's solves form one sequence of wide, external or large-state tasks, which stays on
+// a node.
 bool is_resident(const pb::Job& job);
 // Whether a gang can shorten the job's sequential solves.
 bool has_split_chain(const pb::Job& job);
