@@ -7,6 +7,9 @@
 
 ## What the histories found
 
+Eight histories, three of them with `--procedures`, had 257 runs, of which 196 were thinned, 20 more of a command model, 80,237 requests and 1,301 faults. None showed a loss or a
+wrong answer. They used 5 or 7 storage nodes, heartbeats of 200 ms, and restarts of at most 20 MB; full disks and a bucket were not among them.
+
 | Find | Outcome |
 |---|---|
 | `keep_every_slices = 1` showed `thinned: false` forever | The status omits the fields. |
