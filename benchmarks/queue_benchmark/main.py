@@ -95,6 +95,7 @@ def measure_recovery(cluster: Cluster, run_id: str) -> Document:
     cluster.call(0, "GET", f"/v1/runs/{run_id}")
     cluster.call(0, "GET", "/v1/runs?limit=100")
     result["restart_answer_s"] = time.monotonic() - start_time_s
+    result["restart_initial_rss_mib"] = cluster.read_memory_mib("VmRSS")
     wait_until(is_caught_up, PHASE_TIMEOUT_S)
     result["restart_idle_s"] = time.monotonic() - start_time_s
     result["restart_rss_mib"] = cluster.read_memory_mib("VmRSS")

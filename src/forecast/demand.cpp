@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "common/limits.h"
 #include "forecast/run_model.h"
 
 namespace parareal {
@@ -12,9 +13,11 @@ namespace {
 
 constexpr int kMaxSlotCountPerRun = 100'000;
 
-int count_usable_slots(const ForecastInput& input, const CostSnapshot& costs,
+// Of one of the runs for which `input` stands.
+int count_usable_slots(ForecastInput input, const CostSnapshot& costs,
                        const RunForecast& forecast) {
   const pb::Problem& problem = input.job.problem();
+  input.copy_count = 1;
   const RunModel model(input, costs, forecast.serial_s / problem.slice_count());
   if (!model.has_work()) return 0;
   const RunRequests requests = model.make_requests();
@@ -31,10 +34,19 @@ Demand estimate_demand(std::span<const ForecastInput> inputs, const CostSnapshot
   std::set<std::string_view> run_ids;
   for (const ForecastInput& input : inputs) run_ids.insert(input.run_id);
   Demand demand;
+  // The rest of the queue can use slots only as far as its runs may start.
+  double startable_count = kMaxStartedRunCount - static_cast<double>(std::ranges::count(
+                                                     inputs, 1, &ForecastInput::copy_count));
   for (size_t index = 0; index < inputs.size(); ++index) {
     const pb::Job& job = inputs[index].job;
     if (job.awaits_predecessor() && run_ids.contains(job.predecessor_run_id())) continue;
-    demand.usable_slot_count += count_usable_slots(inputs[index], costs, runs[index]);
+    double run_count = inputs[index].copy_count;
+    if (run_count != 1) {
+      run_count = std::clamp(startable_count, 0.0, run_count);
+      startable_count -= run_count;
+    }
+    demand.usable_slot_count += static_cast<int>(
+        std::lround(run_count * count_usable_slots(inputs[index], costs, runs[index])));
     demand.max_slots_per_solve =
         std::max({demand.max_slots_per_solve, job.problem().slots_per_solve(), 1});
   }
