@@ -45,15 +45,17 @@ A file of 1 GB took 0.36 + 0.76 s and 53 MB of memory.
 - The repeated launch runs 24 hours ahead through `TZ`, so that a stamp with only a date differs.
 - At first `outputs = ["*.nc"]` with monthly and annual means passed, and the annual means were wrong. The kinds of files that the check has compared now travel with the accepted
   message. Storing them in the state would have made its digest depend on the slicing. Refusing broad patterns would have refused most valid jobs.
+- Those kinds are part of the task, so a resident solve must copy them. Until it did, each slice ran twice, on two nodes.
+- Two gaps remain, as wrong-46: names that differ only in digits, and the start of a continuation with one slice, where no restart inside the run is as aligned as that start.
 
 **Overhead.** Global MITgcm on two ranks, 8 slices of 50 to 73 s, took 598 s from submission to completion. The model's own timers gave 502 s for those slices and 83 s for the
 check, which leaves 13 s: 1.0 s for each later slice. That is 1.19 times the model's time, and **misses 1.05**. By extrapolation, slices of 80 s reach it from 30 slices on, and 100
-give 1.02. The host was too busy for a comparison with a separate `mpirun`. An idle node also hedged the first task after 60 s, since a run has no timing until then.
+give 1.02. A separate `mpirun` at the workers' priority took 1,158 s on that busy host, so it is no usable baseline. An idle node also hedged the first task after 60 s, since a run has no timing until then.
 
 ## Hung ranks
 
 Open MPI polls while it waits, so CPU time shows no hang. A limit relative to earlier slices is unknown on a new node, and wrong on a slower one. The two rules need no history: a stopped
-process, and no change of any file for a declared time. With slices of seconds, the scheduler's hedge ended the real cases first, within 5 to 15 s.
+process, and no change of any file for a declared time. After a real rank was stopped, the next slice was accepted within 4 to 15 s. Most of those times are below the 10 s rule, so a hedge must have come first.
 
 ## Real models
 
@@ -70,7 +72,7 @@ a rank was killed, a rank was stopped, a node was killed, and a node was paused 
 `verify --serial` passed for all four. ROMS differs in `ntimes`, and in the halo columns of `ru`, `rv`, `rubar` and `rvbar`. The check also found what the prototype had missed: the
 record that starts each later history file repeats the previous one with another `w`, by up to 7e-8 m/s. Without those records, the joined history equals the reference.
 
-These fault runs used the two-slice check. With the final one, global MITgcm and NetCDF-4 ROMS were thinned, delivered, continued from the run and from the delivered directory, fetched as a
+These fault runs used the two-slice check. With the final one, global MITgcm and NetCDF-4 ROMS passed the same faults again. Both were also thinned, delivered, continued from the run and from the delivered directory, fetched as a
 chain and verified, with the same agreement.
 
 | Mistake | Reported |
