@@ -4,7 +4,7 @@ One file per design decision: the problem, the options with their numbers, and w
 figures are those of the time; [docs/](../docs/) describes today's product.
 
 Each bug has a file in [bugs/](bugs/), named after its ID: `loss-*`, `wrong-*`, `hang-*`, `security-*`, `input-*` or `promise-*`. It says who
-found the bug, how it showed, its cause, its fix and cost, and its test. The [README](../README.md#known-issues) lists the
+found the bug, how it showed, its cause, its fix and cost, and its test. [docs/known-issues.md](../docs/known-issues.md) lists the
 open ones.
 
 ## Numerics
