@@ -27,7 +27,7 @@ def open_store(options: argparse.Namespace, directory: Path) -> Iterator[Any]:
         yield None
         return
     # The other nights do not need botocore.
-    from support.s3_server import start_s3_server  # type: ignore[import]
+    from support.s3_server import start_s3_server
 
     directory.mkdir()
     with start_s3_server(directory) as server:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <set>
 #include <utility>
@@ -122,7 +123,7 @@ Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
 Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
                        const OutcomeHandler& handle_outcome) {
   ProgressBars progress;
-  std::optional<Outage> outage;
+  std::unique_ptr<Outage> outage;
   while (const auto pending_count = std::ranges::count_if(runs, &AwaitedRun::is_pending)) {
     const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
     client.set_retry_timeout_s(
@@ -151,7 +152,7 @@ Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vecto
           if (!is_retryable(result)) return result;
           last_message = result.error().message;
           if (outage && client.get_success_count() > success_count) outage->download_index = index;
-          if (!outage) outage.emplace();
+          if (!outage) outage = std::make_unique<Outage>();
         }
       }
       if (!run.status.is_null()) bars.push_back(describe_progress(run.status));
