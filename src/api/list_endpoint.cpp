@@ -49,7 +49,7 @@ pb::RunFilter read_filter(JsonReader& query) {
   }
   // An empty pattern from an unset variable must not select every run for deletion.
   for (const char* key : {"id_prefix", "predecessor", "name", "ensemble"}) {
-    if (const json* value = query.get_value(key); value != nullptr && *value == "")
+    if (const json* value = query.get_value(key); value != nullptr && *value == json(""))
       query.refuse_value(key, "a non-empty string");
   }
   return filter;

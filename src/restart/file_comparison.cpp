@@ -53,14 +53,14 @@ Difference compare_variables(const NetcdfVariable* variable, const NetcdfVariabl
 // With `is_exact`, NetCDF files with equal values but other bytes differ too.
 Difference compare_files(const LaunchFile& file, const LaunchFile& reference_file,
                          std::span<const std::string> ignored_variables, bool is_exact) {
-  const Difference byte_difference = compare_bytes({&file, 1}, reference_file);
+  Difference byte_difference = compare_bytes({&file, 1}, reference_file);
   if (!byte_difference || byte_difference->empty()) return byte_difference;
   const Result<NetcdfPointer> netcdf = NetcdfFile::open(file);
   RETURN_IF_ERROR(netcdf);
   const Result<NetcdfPointer> reference = NetcdfFile::open(reference_file);
   RETURN_IF_ERROR(reference);
   if (*netcdf && *reference) {
-    const Difference difference = describe_variables(
+    Difference difference = describe_variables(
         file.name, **reference, ignored_variables, [&](const NetcdfVariable& variable) {
           return compare_variables((*netcdf)->find_variable(variable.name), variable);
         });

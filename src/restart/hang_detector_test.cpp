@@ -42,7 +42,9 @@ TEST_F(HangDetectorTest, DoesNotCountASuspension) { EXPECT_EQ(poll_detector(5, 1
 
 TEST_F(HangDetectorTest, FailsOnceAProcessStaysStopped) {
   const pid_t child_id = fork();
-  while (child_id == 0) pause();
+  if (child_id == 0) {
+    while (true) pause();
+  }
   const auto signal_child = [child_id](int signal_number, int wait_options) {
     kill(child_id, signal_number);
     waitpid(child_id, nullptr, wait_options);

@@ -23,6 +23,8 @@ class NullEnvironment : public Environment {
   void send_bulk_probe(const std::string&, std::string) override {}
   void send_blob(const std::string&, const Digest&) override {}
   void write_metadata(uint64_t, std::vector<MetadataWrite>) override {}
+  void read_metadata(std::vector<std::string>,
+                     std::function<void(std::optional<MetadataRows>)>) override {}
   void store_member_list(MemberList) override {}
   void sync_blob(const Digest&, uint64_t sync_id, bool) override { last_sync_id = sync_id; }
   void remove_blob(const Digest&) override {}

@@ -81,8 +81,8 @@ class Environment {
   // Reads the rows with any of these key prefixes, including all acknowledged writes. Calls
   // `handler` later, as an event of its own, with nothing after an I/O error. Damaged rows are
   // absent.
-  virtual void read_metadata(std::vector<std::string> /*key_prefixes*/,
-                             std::function<void(std::optional<MetadataRows>)> /*handler*/) {}
+  virtual void read_metadata(std::vector<std::string> key_prefixes,
+                             std::function<void(std::optional<MetadataRows>)> handler) = 0;
   // Replaces StoredState::member_list, which outlives the disk. May fail silently.
   virtual void store_member_list(MemberList member_list) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
