@@ -73,6 +73,14 @@ TEST(DemandTest, MoreThanTheUsableSlotsGainNothing) {
   EXPECT_NEAR(predict_makespan_s(inputs, slot_count) / predict_makespan_s(inputs, 4000), 1, 0.01);
 }
 
+TEST(DemandTest, QueueCountsAsFarAsItsRunsMayStart) {
+  std::vector inputs(2, make_sequential_run(16));
+  inputs[1].copy_count = 9;
+  EXPECT_EQ(estimate_demand(inputs, {}, 0).usable_slot_count, 10 * 16);
+  inputs[1].copy_count = 10'000;
+  EXPECT_EQ(estimate_demand(inputs, {}, 0).usable_slot_count, 256 * 16);
+}
+
 TEST(DemandTest, ContinuationCountsOnceItsPredecessorHasEnded) {
   std::vector inputs{make_sequential_run(), make_sequential_run(16)};
   inputs[1].run_id = "continuation";
