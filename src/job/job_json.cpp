@@ -294,13 +294,13 @@ pb::Job read_job(JsonReader& reader, const json& document) {
 }
 
 // A client derives these from a job file, whose author does not need them.
-constexpr std::array<std::string_view, 11> kClientKeys{
+constexpr std::array<std::string_view, 12> kClientKeys{
     "model_bundle",          "optional_model_keys",
     "predecessor_run_id",    "awaits_predecessor",
     "inherited_error_bound", "inherits_output",
     "inherits_edges",        "predecessor_slice",
     "min_client_format",     "initial_state_description",
-    "data_set_ids"};
+    "data_set_ids",          "predecessor_perturbation"};
 
 }  // namespace
 
