@@ -28,7 +28,7 @@ def store_input_arrays(job: Mapping[str, object]) -> Iterator[Mapping[str, objec
 
 def _store_entry(name: str, entry: object, path: Path) -> object:
     xarray: Any = sys.modules.get("xarray")  # Without it, the caller has no such object.
-    if xarray is not None and isinstance(entry, xarray.DataArray | xarray.Dataset):
+    if hasattr(entry, "__array__"):  # A NumPy array is refused below.
         entry = {"data": entry}
     if not isinstance(entry, Mapping) or "data" not in entry:
         return entry

@@ -15,6 +15,7 @@ from parareal._arrays import store_input_arrays
 from parareal.errors import RefusedError
 
 _PATH_KEY_PATTERN = r"(ensemble\.values\.)?((continue_from|model\.inputs\..+)\.path|model\.source)"
+_UNIT_DURATIONS_S = {"s": 1, "m": 60, "min": 60, "h": 3600, "d": 86_400}
 
 
 def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
@@ -29,12 +30,11 @@ def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
 
 
 def format_deadline(deadline: object) -> object:
-    """Returns a time stamp for a `datetime`, `time`, `timedelta` or ISO text, else `deadline`."""
+    """Returns a time stamp for any form of docs/deadlines.md, else `deadline`."""
     now = datetime.now()
-    if isinstance(deadline, str) and ":" in deadline:
-        with contextlib.suppress(ValueError):
-            parse = datetime.fromisoformat if "-" in deadline[:5] else time.fromisoformat
-            deadline = parse(deadline)
+    if isinstance(deadline, str):
+        with contextlib.suppress(ValueError, OverflowError):
+            deadline = _parse_deadline(deadline)
     if isinstance(deadline, time):
         today = datetime.combine(datetime.now(deadline.tzinfo), deadline)
         deadline = today + timedelta(days=today.timestamp() <= now.timestamp())
@@ -42,7 +42,7 @@ def format_deadline(deadline: object) -> object:
         deadline = now.astimezone() + deadline
     if isinstance(deadline, datetime):
         return deadline.astimezone().isoformat(timespec="seconds")
-    return deadline
+    return str(deadline) if isinstance(deadline, date) else deadline
 
 
 def needs_executable(job: Mapping[str, Any]) -> bool:
@@ -54,7 +54,7 @@ def needs_executable(job: Mapping[str, Any]) -> bool:
         or isinstance(model.get("source"), str)
         or _has_command_directory(model)
     )
-    is_deadline_unresolved = "T" not in str(job.get("deadline", "T"))  # Such as "8h".
+    is_deadline_unresolved = "T" not in str(job.get("deadline", "T"))  # The executable checks it.
     return has_files or is_deadline_unresolved or "continue_from" in job or "ensemble" in job
 
 
@@ -86,6 +86,16 @@ def open_job_file(job: Mapping[str, object] | str | os.PathLike[str]) -> Iterato
         path = Path(directory, "job.toml")
         path.write_text(format_job_file(normalize_job(file_job)), encoding="utf-8")
         yield path
+
+
+def _parse_deadline(text: str) -> datetime | time | timedelta | str:
+    if match := re.fullmatch(r"(\d{1,6}(?:\.\d+)?)(s|m|min|h|d)", text):
+        return timedelta(seconds=float(match[1]) * _UNIT_DURATIONS_S[match[2]])
+    if ":" not in text:
+        return text
+    if "-" in text[:5]:
+        return datetime.fromisoformat(text)
+    return time.fromisoformat("0" + text if text.index(":") == 1 else text)
 
 
 def _has_command_directory(model: object) -> bool:

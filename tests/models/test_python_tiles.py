@@ -183,8 +183,9 @@ def test_notebook_gives_arrays_dates_and_runs(start_cluster, tmp_path, monkeypat
     assert (
         submit_job({"data": feed_rate.to_dataset(name="f"), "variable": "f"}).run_id == run.run_id
     )
-    with pytest.raises(parareal.RefusedError, match="expected a DataArray"):
-        submit_job({"data": feed_rate.values})
+    for entry in ({"data": feed_rate.values}, feed_rate.values):
+        with pytest.raises(parareal.RefusedError, match="ndarray; expected a DataArray"):
+            submit_job(entry)
 
     continuation = client.submit_job({"duration": "2 months", "slices": 2, "continue_from": run})
     continuation.wait_until_complete()

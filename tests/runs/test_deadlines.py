@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+import parareal
 import pytest
 from support.harness import SMALL_JOB, Cluster, open_cluster, wait_until, write_job
 
@@ -55,7 +56,20 @@ def test_job_file_takes_a_local_time_or_a_duration(cluster: Cluster, tmp_path: P
     assert status["slack_s"] == pytest.approx(
         (status["deadline_at_ms"] - status["finished_at_ms"]) / 1000
     )
-    assert ", slack " in client.run("status", status["run_id"]).stdout
+    assert client.run("status", status["run_id"]).stdout.count(", slack ") == 1
+
+
+def test_python_update_takes_the_forms_of_a_job_file(cluster: Cluster) -> None:
+    run = parareal.Client(cluster.config_path).get_run(cluster.submit_by_http(make_job(HOUR_S)))
+    for text, delay_s in (("8h", 8 * HOUR_S), ("90min", 1.5 * HOUR_S), ("0.5d", 12 * HOUR_S)):
+        deadline = run.update(deadline=text).deadline
+        assert deadline is not None
+        assert deadline.timestamp() == pytest.approx(time.time() + delay_s, abs=300)
+    deadline = run.update(deadline="7:00").deadline
+    assert deadline is not None
+    assert deadline.astimezone().hour == 7
+    with pytest.raises(parareal.RefusedError, match='deadline="soon" is invalid'):
+        run.update(deadline="soon")
 
 
 def test_invalid_deadline_is_refused(cluster: Cluster, tmp_path: Path) -> None:

@@ -35,6 +35,17 @@ def find_ensemble(cluster: Cluster, name: str) -> Any:
     return ensemble
 
 
+@pytest.mark.parametrize("command", ["plan", "submit"])
+def test_warning_of_several_members_is_printed_once(
+    cluster: Cluster, make_job: JobFactory, name: str, command: str
+) -> None:
+    table = {"values": {"tolerance": [0.5, 0, 0, 0]}}
+    job_path = make_job(**SHORT_JOB, name=name, ensemble=table)
+    messages = cluster.run(command, job_path, job_path).stderr
+    assert messages.count("tolerance=0 allows no error") == 2
+    assert messages.count("--member 1 and 2 more: tolerance=0 allows no error") == 2
+
+
 def test_file_has_each_members_result_and_settings(
     cluster: Cluster, make_job: JobFactory, tmp_path: Path, name: str
 ) -> None:

@@ -114,9 +114,7 @@ struct PlanCommand {
     if (!deadline.empty()) body["deadline_at_ms"] = *deadline_s * 1000;
     Result<json> plan = plan_jobs(**client, *jobs, body);
     RETURN_IF_ERROR(plan);
-    for (size_t index = 0; index < jobs->size(); ++index) {
-      print_warnings((*jobs)[index].source, plan->at("jobs").at(index).at("warnings"));
-    }
+    print_job_warnings(*jobs, plan->at("jobs").get_ref<const json::array_t&>());
     if (!deadline.empty()) RETURN_IF_ERROR(check_deadline(*deadline_s * 1000, *plan));
     print_result(*plan, format_plan(*plan));
     const auto is_late = [](const json& object) { return !object.value("meets_deadline", true); };

@@ -86,7 +86,6 @@ std::string format_status(const json& status) {
                                    {"finished_at_ms", "finished"}}) {
     if (status.contains(key)) text += fmt::format("\n{} {}", label, format_time(status[key]));
   }
-  if (status.contains("deadline_at_ms")) text += "\n" + format_deadline_slack(status);
   if (status.contains("ensemble")) {
     const json& member = status["ensemble"];
     text += fmt::format("\nmember {} of the ensemble {} ({}), with {}",

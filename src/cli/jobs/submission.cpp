@@ -277,6 +277,28 @@ Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs, j
   return post_with_blobs(client, "/v1/plan", body, jobs);
 }
 
+void print_job_warnings(std::span<const LoadedJob> jobs, std::span<const json> answers) {
+  std::vector<std::pair<size_t, std::string>> first_occurrences;
+  std::map<std::pair<size_t, std::string>, int> job_counts;
+  const auto make_key = [&](size_t index, const std::string& warning) {
+    const auto& member = jobs[index].ensemble_member;
+    return std::pair(member ? index - member->member_index() : index, warning);
+  };
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (answers[index].is_null()) continue;
+    for (const std::string warning : answers[index].value("warnings", json::array())) {
+      if (++job_counts[make_key(index, warning)] == 1)
+        first_occurrences.emplace_back(index, warning);
+    }
+  }
+  for (const auto& [index, warning] : first_occurrences) {
+    const int other_count = job_counts[make_key(index, warning)] - 1;
+    const std::string& source = jobs[index].source;
+    print_warnings(other_count == 0 ? source : fmt::format("{} and {} more", source, other_count),
+                   {warning});
+  }
+}
+
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given_jobs,
                          std::string request_id,
                          const std::function<void(size_t, const json&)>& on_submitted,
@@ -344,10 +366,9 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given
   if (result) result = submit_phase([&](int index) { return uploading_indexes[index] == index; });
   if (result) result = submit_phase([](int) { return true; });
 
+  print_job_warnings(jobs, statuses);
   for (size_t index = 0; index < jobs.size(); ++index) {
-    if (statuses[index].is_null()) continue;
-    print_warnings(jobs[index].source, statuses[index].value("warnings", json::array()));
-    on_submitted(index, statuses[index]);
+    if (!statuses[index].is_null()) on_submitted(index, statuses[index]);
   }
   if (result) delete_unused_data_sets(client, *data_set_ids);
   const bool has_runs = !std::ranges::all_of(statuses, &json::is_null);

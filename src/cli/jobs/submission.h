@@ -27,4 +27,8 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          const std::function<void(size_t, const nlohmann::json&)>& on_submitted,
                          const std::function<void()>& on_acknowledged = {});
 
+// Prints the `warnings` of each job's answer, unless that is null. A warning that members of an
+// ensemble share is printed once.
+void print_job_warnings(std::span<const LoadedJob> jobs, std::span<const nlohmann::json> answers);
+
 }  // namespace parareal::cli
