@@ -64,3 +64,18 @@ Shell scripts as models, three local nodes on a busy virtual machine with 32 cor
 | 4 slices, 20,000 files in the directory | 4.2 s | under 0.1 s | under 0.1 s | 3.6 s |
 
 No daemon exceeded 36 MiB.
+
+### Against one `mpirun`
+
+The target was 1.05 with slices of 80 s. `benchmarks/command_overhead` has 4 ranks and restarts of 202 MB.
+
+| Steps | Host's load | `mpirun` | Run | Ratio | Per launch, besides the steps |
+|---|---|---|---|---|---|
+| Real, 4 slices of 10 s, no checks; twice | 14 to 27 | 43 and 55 s | 63 and 50 s | 1.47 and 0.92 | 1.9 and 1.4 s |
+| Real, 4 slices meant to take 80 s, a check of 3 slices | 60 to 90 | 974 s | 914 s | 0.94 | 2.8 s |
+| Sleeping, 6 slices of 80 s, a check of 1 slice; twice | 70 to 90 | 488 and 486 s | 586 and 588 s | 1.20 and 1.21 | 2.5 and 2.6 s |
+
+The ratios with real steps are noise: equal slices took 81 to 183 s, as the other load changed. No idle host was available, so it is also unmeasured whether
+the steps themselves are slower in a sandbox. The sleeping runs were confined to two cores for the last 4 minutes of the second.
+
+The target is missed for short runs, because the split check is a fixed cost. With N slices, the sleeping runs extrapolate to 1.03 + 1.06 / N.
