@@ -33,6 +33,7 @@ open ones.
 |---|---|
 | [scheduling](scheduling.md) | How is a night balanced without a coordinator? |
 | [deadlines](deadlines.md) | How are deadlines admitted and met, and why was `plan` optimistic? |
+| [measured-speed-up](measured-speed-up.md) | Does an uneven night gain if slots follow the measured speed-up? |
 | [resident-runs](resident-runs.md) | How does a run of wide solves stay on a node? |
 | [real-night-without-gangs](real-night-without-gangs.md) | What does a hop of the chain cost on 64 and 512 real machines? |
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |

@@ -36,3 +36,19 @@ A forecast was 4.8 times the makespan just after a burst of losses. The mean slo
 A task now counts as at most twice the mean. This cause was found by reading, and is reproduced by a unit test only.
 
 The first simulated test set each deadline from a plan that ignored the earlier deadlines. Those force larger gangs, so its 15% of slack was really 5%. It now plans with them.
+
+| Simulated night, without faults | `plan` / makespan before | After |
+|---|---|---|
+| Mixed, on one-core machines | 0.89 (64 machines) | 0.97 and 0.98 (48 machines, other seeds) |
+| 50 ms steps, with exchanges of 0.6 ms between hosts | not measured | 1.26 to 1.40 |
+| Unsplit Parareal | 0.69 | not measured; no change affects it |
+
+No run on real machines has checked the new constants. A measured exchange time would end the second row's error.
+
+## Real processes
+
+With 15% of slack over the floor and a fifth of the slots down for 10 s, 22 of 300 accepted runs were up to 1.7 s late, in a night of 124 s. The forecast had given 110 s.
+Its error was not isolated. The slack is the same for all runs by design, so a long sequential run is delayed until it has as little as the tightest ensemble.
+
+600 runs with distinct deadlines took 26 s to submit, and `status` 85 ms, since each call computed a whole forecast. With one allocation per event, and a reused forecast above 64 runs,
+they took 8.5 s and 1 ms. The answer to a submission can then lack `slack_s`.

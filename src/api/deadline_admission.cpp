@@ -44,6 +44,11 @@ DeadlineVerdict judge_deadline(const Workload& workload, const ForecastInput& ru
   if (slot_count == 0) return {false, {"the deadline is not checked, since no solve slot is live"}};
   std::vector<ForecastInput> inputs = workload.list_inputs({});
   std::erase_if(inputs, [&](const ForecastInput& other) { return other.run_id == run.run_id; });
+  if (run.job.awaits_predecessor() &&
+      std::ranges::count(inputs, run.job.predecessor_run_id(), &ForecastInput::run_id) == 0) {
+    return {false,
+            {"the deadline is not checked, since the run's predecessor has no expected finish"}};
+  }
   inputs.push_back(run);
   const std::vector<RunForecast> forecasts = workload.predict_runs(inputs);
   if (!forecasts.back().is_measured) {

@@ -118,7 +118,7 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
   const auto send_response = [&service, run, extra_fields = std::move(extra_fields), respond] {
     service.workload.record_run(run);
     json document = format_run_with_forecast(
-        run, is_active(run) ? service.workload.predict_finish_times() : WorkloadForecast{});
+        run, is_active(run) ? service.workload.get_recent_forecast() : WorkloadForecast{});
     if (run.has_job()) document["scheme"] = format_scheme(run.job().problem());
     if (const std::string name = service.workload.get_run_name(run.predecessor_run_id());
         run.is_queued() && !name.empty()) {

@@ -21,6 +21,9 @@ constexpr std::chrono::seconds kSampleTimeout{3};
 // The cache has the started runs, and this many from the head of the queue.
 constexpr int kCachedQueuedCount = 64;
 constexpr size_t kMaxQueueGroupCount = 64;
+// A forecast of more runs is reused for this many times as long as it took.
+constexpr size_t kMaxFreshForecastRunCount = 64;
+constexpr int kForecastReuseFactor = 20;
 
 // Returns a function whose call number `call_count` calls `callback`.
 std::function<void()> make_barrier(size_t call_count, std::function<void()> callback) {
@@ -298,13 +301,25 @@ WorkloadForecast Workload::predict_finish_times(std::span<const ForecastInput> a
   return result;
 }
 
+const WorkloadForecast& Workload::get_recent_forecast() {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (active_runs_.size() <= kMaxFreshForecastRunCount || start_time >= forecast_expiry_time_) {
+    recent_forecast_ = predict_finish_times();
+    forecast_expiry_time_ =
+        start_time + kForecastReuseFactor * (std::chrono::steady_clock::now() - start_time);
+  }
+  return recent_forecast_;
+}
+
 void Workload::erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const {
   const auto has_unknown_start = [&](const auto& entry) {
-    if (!active_runs_.contains(entry.first)) return false;
-    const pb::Job& job = active_runs_.at(entry.first).input.job;
+    const auto run = active_runs_.find(entry.first);
+    const pb::Job& job =
+        run != active_runs_.end() ? run->second.input.job : pending_runs_.at(entry.first).input.job;
     const auto predecessor = active_runs_.find(job.predecessor_run_id());
-    return job.awaits_predecessor() && predecessor != active_runs_.end() &&
-           (predecessor->second.is_stalled || !finish_times_ms.contains(predecessor->first));
+    return job.awaits_predecessor() &&
+           (predecessor == active_runs_.end() || predecessor->second.is_stalled ||
+            !finish_times_ms.contains(predecessor->first));
   };
   while (std::erase_if(finish_times_ms, has_unknown_start) > 0) {
   }

@@ -74,6 +74,8 @@ class Workload {
   // `solve_slot_count` replaces that of the live nodes.
   WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {},
                                         std::optional<int> solve_slot_count = {}) const;
+  // As predict_finish_times, but reuses a recent forecast that was slow to compute.
+  const WorkloadForecast& get_recent_forecast();
   Demand estimate_demand(std::span<const ForecastInput> additional_jobs = {},
                          std::optional<int64_t> deadline_ms = {}) const;
 
@@ -93,7 +95,7 @@ class Workload {
   void load_run_list(const pb::ClientRequest::ListRuns& options,
                      Callback<pb::ClientResponse> callback);
   void sample_run(const ForecastInput& input, const std::function<void()>& callback);
-  // Removes the finish time of each queued run that follows a stalled or untimed one.
+  // Removes the finish time of each queued run that follows a stalled, untimed or uncached one.
   void erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const;
   void record_run_list(const pb::ClientResponse& list, const std::function<void()>& callback);
   void record_capacity(const pb::ClusterStatus& cluster);
@@ -107,6 +109,8 @@ class Workload {
   std::map<std::string, ActiveRun> active_runs_;
   std::map<std::string, PendingRun> pending_runs_;
   pb::QueueStatus queue_;
+  WorkloadForecast recent_forecast_;
+  std::chrono::steady_clock::time_point forecast_expiry_time_;
   Capacity capacity_;
   std::optional<std::chrono::steady_clock::time_point> last_listing_time_;
 };

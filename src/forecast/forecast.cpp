@@ -15,6 +15,8 @@ namespace {
 
 // A gang's efficiency depends on its share, and its share on its efficiency.
 constexpr int kAllocationIterationCount = 3;
+// The end of one of more runs hardly changes the others' shares, so one iteration suffices.
+constexpr size_t kMaxIteratedRunCount = 48;
 // Events within this factor of the next one share an allocation, which bounds the running time.
 constexpr double kEventGroupingFactor = 1.01;
 constexpr double kDefaultFineSolveS = 1;
@@ -62,7 +64,9 @@ void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> mode
         runs.push_back(&models[index]);
       }
     }
-    for (int iteration = 0; iteration < kAllocationIterationCount && !runs.empty(); ++iteration)
+    const int iteration_count =
+        time_s > 0 && runs.size() > kMaxIteratedRunCount ? 1 : kAllocationIterationCount;
+    for (int iteration = 0; iteration < iteration_count && !runs.empty(); ++iteration)
       assign_shares(runs, slot_count, time_s);
     for (const RunModel* run : runs)
       interval_s = std::min(interval_s, kEventGroupingFactor * run->get_time_to_next_event_s());

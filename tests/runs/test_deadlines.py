@@ -122,3 +122,12 @@ def test_run_with_a_deadline_overtakes_other_runs(cluster: Cluster, splitting: b
     job = make_job(1, slice_count=4, splitting=splitting, deadline=format_time_stamp(HOUR_S))
     cluster.wait_for_state(cluster.submit_by_http(job), "complete")
     assert [cluster.get_status(run_id)["accepted_count"] for run_id in other_ids] == [0, 0, 0]
+
+
+def test_continuation_of_a_held_run_has_no_slack(cluster: Cluster, tmp_path: Path) -> None:
+    held_id = cluster.submit_by_http(make_job(HOUR_S))
+    cluster.run("hold", held_id)
+    keys = make_job(60, deadline="2h", continue_from={"run": held_id})
+    result = cluster.run("submit", write_job(tmp_path / "job.toml", **keys))
+    assert "the deadline is not checked" in result.stderr
+    wait_until(lambda: "slack_s" not in cluster.get_status(result.stdout.strip()))
