@@ -46,7 +46,26 @@ A file of 1 GB took 0.36 + 0.76 s and 53 MB of memory.
 - At first `outputs = ["*.nc"]` with monthly and annual means passed, and the annual means were wrong. The kinds of files that the check has compared now travel with the accepted
   message. Storing them in the state would have made its digest depend on the slicing. Refusing broad patterns would have refused most valid jobs.
 - Those kinds are part of the task, so a resident solve must copy them. Until it did, each slice ran twice, on two nodes.
-- Two gaps remain, as wrong-46: names that differ only in digits, and the start of a continuation with one slice, where no restart inside the run is as aligned as that start.
+
+**wrong-46: names that differ only in digits.** Every number could vary, so `mean8d_8.txt` passed as one more `mean2d_2.txt`.
+
+| Rule | Verdict |
+|---|---|
+| As many numbers may differ as the pattern has wildcards | With file counters, `mean8d_1` differs from `mean2d_1` in one number. A date fails only when its month changes. Not built. |
+| The numbers that the check has seen vary | Means of 2 and 4 days would admit one of 8, and a year never varies in the check. Not built. |
+| A wildcard must match only the number | Refuses `mean.*` and `*.nc`. Not built. |
+| That, or it matches one number that is not next to a letter | Chosen. The pattern and the name fix the positions, and a kind remains one hash. |
+
+`mean_*.txt` cannot tell steps 2 and 8 from periods 2 and 8 by any finite check, since a model may write a new name at any later step. So that wildcard is a declaration, and an
+assumption of guarantee 1. The patterns of MITgcm, NEMO and MOM6 were tested as names only, without the models.
+
+**wrong-46: a continuation's start.** No launch runs through it, so it can only be inferred from two exact restarts whose spacing divides it.
+
+- Wrong guess: that one restart suffices, as it does after step 0. With a period of 4 and a start at 6, a restart at 8 or 12 passes. That also affected continuations of several slices.
+- Wrong guess: that two always suffice. From 7 to 10, restarts at 8 and 9 change no mean, since the next ends at 12. So each kind of output must be written after both.
+- Where the steps are too few, running past the run's end would need forcing that may not exist. The job must declare `step_multiple`, which is then assumed.
+- The cost is up to one more pass over the compared steps. An aligned continuation of one or two slices that declares no `step_multiple` is split one step apart, and so refused
+  if the model has a period.
 
 **Overhead.** Global MITgcm on two ranks, 8 slices of 50 to 73 s, took 598 s from submission to completion. The model's own timers gave 502 s for those slices and 83 s for the
 check, which leaves 13 s: 1.0 s for each later slice. That is 1.19 times the model's time, and **misses 1.05**. By extrapolation, slices of 80 s reach it from 30 slices on, and 100

@@ -1,5 +1,6 @@
-// Output files whose names differ only in their numbers are of one kind. A pattern such as "*.nc"
-// can match a kind that first appears after the split check, such as an annual mean.
+// Output files are of one kind if their names differ only in numbers that their patterns declare as
+// varying (docs/restart-checks.md). A pattern such as "*.nc" can match a kind that first appears
+// after the split check, such as an annual mean.
 #pragma once
 
 #include <cstdint>

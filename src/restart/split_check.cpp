@@ -67,12 +67,14 @@ class SplitChecker {
       RETURN_IF_ERROR(parts);
       const Result<std::string> refusal = find_difference(*parts, slices.launches.front());
       RETURN_IF_ERROR(refusal);
+      if (refusal->empty()) RETURN_IF_ERROR(check_start_step(*parts, slices.launches.front()));
       // The run's own boundaries may be better aligned than step_multiple requires.
       if (refusal->empty() || *spacing == divisor_) return make_result(slices, *parts, *refusal);
     }
     RETURN_IF_ERROR(add_later_slices(slices));
     if (slices.launches.size() == 1) {
       RETURN_IF_ERROR(check_repeated_launch(slices, 0));
+      RETURN_IF_ERROR(check_start_step(slices, slices.launches.front()));
       return make_result(slices, slices, "");
     }
     wait_for_new_stamps();
@@ -80,6 +82,7 @@ class SplitChecker {
     RETURN_IF_ERROR(extend_chain(whole, slices.steps.back()));
     const Result<std::string> refusal = find_difference(slices, whole.launches.front());
     RETURN_IF_ERROR(refusal);
+    if (refusal->empty()) RETURN_IF_ERROR(check_start_step(slices, whole.launches.front()));
     return make_result(slices, slices, *refusal);
   }
 
@@ -132,7 +135,8 @@ class SplitChecker {
   // multiples. The default step_multiple does not declare that a launch can end at any step.
   std::optional<int64_t> choose_restart_spacing() const {
     if (boundaries_.size() == 2) return std::nullopt;
-    const int64_t max_spacing = (boundaries_[1] - boundaries_[0]) / 2;
+    // Step 0 is a multiple of every period. A continuation needs two restarts after its start.
+    const int64_t max_spacing = (boundaries_[1] - boundaries_[0]) / (boundaries_[0] == 0 ? 2 : 4);
     if (divisor_ <= max_spacing) return divisor_;
     const int64_t multiple = options_.step_multiple;
     if (multiple > 1 && multiple <= max_spacing && divisor_ % multiple == 0) return multiple;
@@ -149,6 +153,45 @@ class SplitChecker {
       if (end_step > boundaries_[0]) RETURN_IF_ERROR(extend_chain(parts, end_step));
     }
     return parts;
+  }
+
+  // Whether `chain` has two restarts, and writes each kind of output of `whole` after both. A
+  // restart changes a mean only if its period ends within the compared steps.
+  static bool writes_outputs_after_two_restarts(const LaunchChain& chain,
+                                                const LaunchFiles& whole) {
+    if (chain.launches.size() < 3) return false;
+    const size_t earlier_count =
+        chain.launches[0].outputs.size() + chain.launches[1].outputs.size();
+    const Result<OutputKinds> later_kinds =
+        list_output_kinds(std::span(chain.outputs).subspan(earlier_count));
+    const Result<OutputKinds> kinds = list_output_kinds(whole.outputs);
+    return kinds && later_kinds && std::ranges::includes(*later_kinds, *kinds);
+  }
+
+  // A continuation's start is a restart that no launch can be compared with. It is exact if two
+  // later restarts are, whose spacing divides it. Without that evidence, step_multiple must be
+  // declared. `split` has given the same files as `whole`.
+  Result<void> check_start_step(const LaunchChain& split, const LaunchFiles& whole) {
+    const int64_t start_step = boundaries_[0];
+    if (start_step == 0 || writes_outputs_after_two_restarts(split, whole)) return {};
+    const int64_t end_step = split.steps.back();
+    const int64_t spacing = options_.step_multiple;
+    if (start_step + 2 * spacing < end_step) {
+      LaunchChain parts{{start_step}, ""};
+      for (const int64_t step : {start_step + spacing, start_step + 2 * spacing, end_step})
+        RETURN_IF_ERROR(extend_chain(parts, step));
+      const Result<std::string> refusal = find_difference(parts, whole);
+      RETURN_IF_ERROR(refusal);
+      if (!refusal->empty()) return Error{ErrorCode::kInvalidArgument, *refusal};
+      if (writes_outputs_after_two_restarts(parts, whole)) return {};
+    }
+    if (spacing > 1) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "steps {} to {} are too few for the split check to test the restart at step {}. "
+        "Set step_multiple, now 1, to a multiple of the steps in each averaging period "
+        "at which the model restarts exactly, or increase steps",
+        start_step, end_step, start_step);
   }
 
   // Continues until each output pattern has matched, since a mean over several slices is written

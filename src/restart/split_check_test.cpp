@@ -105,6 +105,60 @@ TEST_F(SplitCheckTest, FindsABoundaryInsideAnAveragingPeriod) {
                     HasSubstr("'temperature' differs by up to 4.8 at time=12")));
 }
 
+TEST_F(SplitCheckTest, RefusesEveryShortContinuationThatStartsInsideAnAveragingPeriod) {
+  is_netcdf_ = false;
+  averaging_period_ = 4;
+  for (const int64_t start_step : {5, 6, 7}) {
+    for (int64_t length = 1; length <= 9; ++length) {
+      std::vector<int64_t> steps{start_step};
+      while (steps.size() <= 3) {
+        steps.push_back(steps.back() + length);
+        EXPECT_NE(check_boundaries(steps), "") << testing::PrintToString(steps);
+      }
+    }
+  }
+}
+
+TEST_F(SplitCheckTest, AcceptsAContinuationOfOneSliceWithExactRestartsOrADeclaredMultiple) {
+  EXPECT_EQ(check_boundaries({7, 10}), "");
+  EXPECT_THAT(check_boundaries({7, 9}), HasSubstr("too few for the split check"));
+  options_.step_multiple = averaging_period_ = 4;
+  EXPECT_EQ(check_boundaries({8, 12}), "");
+  EXPECT_EQ(check_boundaries({8, 24}), "");
+  options_.step_multiple = 2;
+  EXPECT_THAT(check_boundaries({6, 12}), HasSubstr("Set step_multiple, now 2"));
+}
+
+bool is_same_kind(const std::string& pattern, const std::string& name,
+                  const std::string& later_name) {
+  const Result<OutputKinds> kinds =
+      list_output_kinds(std::vector<LaunchFile>{{name, {}, {}, {pattern}}});
+  return static_cast<bool>(
+      check_output_kinds(std::vector<LaunchFile>{{later_name, {}, {}, {pattern}}}, *kinds));
+}
+
+TEST(OutputKindsTest, AcceptsADifferenceInDeclaredNumbers) {
+  EXPECT_TRUE(is_same_kind("mean*", "mean2d_2.txt", "mean2d_10.txt"));
+  EXPECT_TRUE(is_same_kind("mean.*", "mean.0000000030.data", "mean.0000000720.data"));
+  EXPECT_TRUE(is_same_kind("mean.*.*.*.*", "mean.030.001.002.data", "mean.720.001.002.data"));
+  EXPECT_TRUE(is_same_kind("dynDiag.*.nc", "dynDiag.0000.t001.nc", "dynDiag.0144.t001.nc"));
+  EXPECT_TRUE(is_same_kind("*.nc", "out_2001-01-31_00:00:00.nc", "out_2002-02-01_06:00:00.nc"));
+  EXPECT_TRUE(is_same_kind("*.nc", "20010101.ocean_month.nc", "20020101.ocean_month.nc"));
+  EXPECT_TRUE(is_same_kind("ORCA1_5d_*_*_grid_?.nc", "ORCA1_5d_20010101_20010131_grid_T.nc",
+                           "ORCA1_5d_20010201_20010228_grid_T.nc"));
+  EXPECT_TRUE(is_same_kind("out*.nc", "out9.nc", "out10.nc"));
+  EXPECT_TRUE(is_same_kind("out[0-9]?.nc", "out09.nc", "out10.nc"));
+  EXPECT_TRUE(is_same_kind("y{{end_date:%Ym%m}}.nc", "y2001m12.nc", "y2002m01.nc"));
+}
+
+TEST(OutputKindsTest, RefusesADifferenceInOtherNumbers) {
+  EXPECT_FALSE(is_same_kind("mean*", "mean2d_2.txt", "mean8d_8.txt"));
+  EXPECT_FALSE(is_same_kind("mean*", "mean2d_1.txt", "mean8d_1.txt"));
+  EXPECT_FALSE(is_same_kind("mean*", "mean2d.txt", "mean8d.txt"));
+  EXPECT_FALSE(is_same_kind("mean*_*", "mean2d_2.txt", "mean8d_8.txt"));
+  EXPECT_FALSE(is_same_kind("mean_*.txt", "mean_2_1.txt", "mean_8_1.txt"));
+}
+
 TEST_F(SplitCheckTest, ContinuesUntilAMeanOverSeveralSlicesIsWritten) {
   averaging_period_ = 40;
   EXPECT_THAT(check_boundaries({0, 10, 20, 30, 40, 50}),

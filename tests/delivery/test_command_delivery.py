@@ -44,9 +44,9 @@ def test_thinned_run_delivers_its_outputs_and_kept_states(
 
     cluster.run("delete", run_id)
     source = {"path": str(directory / "slice_00007")}
-    job = {"steps": 2, "slices": 1, "continue_from": source, "model": {"directory": "counter"}}
+    job = {"steps": 3, "slices": 1, "continue_from": source, "model": {"directory": "counter"}}
     cluster.run("run", write_command_job(tmp_path / "next.toml", job), "--raw", tmp_path)
-    assert read_files(tmp_path / "next", "*/state/*") == {"slice_00000/state/restart.txt": b"30\n"}
+    assert read_files(tmp_path / "next", "*/state/*") == {"slice_00000/state/restart.txt": b"33\n"}
 
 
 def test_delivery_of_a_cancelled_run_restores_files_and_ends_with_a_state(

@@ -116,6 +116,59 @@ def test_output_that_first_appears_after_the_check_needs_its_own_pattern(
     cluster.complete_run(write_job("$sum", "annual_*.txt"))
 
 
+def make_mean_script(*periods: int) -> str:
+    """Writes the number of steps that each mean has covered, which a restart resets."""
+    lines = [
+        f"  count=$((step - {{{{start_step}}}})); [ $((step % {period})) = 0 ] &&"
+        f" echo $((count < {period} ? count : {period})) > mean{period}d_$step.txt\n"
+        for period in periods
+    ]
+    return COUNTER_SCRIPT.replace("done\n", "".join(lines) + "done\n")
+
+
+def test_mean_whose_name_differs_only_in_digits_is_checked(tmp_path: Path) -> None:
+    def run_serial(*patterns: str, exit_code: int, **keys: int) -> str:
+        model = {"outputs": ["mean*", *patterns]}
+        job_path = write_counter_job(tmp_path / "job.toml", model, make_mean_script(2, 8), **keys)
+        result_directory = tmp_path / f"result_{exit_code}"
+        return (
+            Client(None)
+            .run("serial", job_path, "--raw", result_directory, exit_code=exit_code)
+            .stderr
+        )
+
+    assert 'Add "mean8d_*.txt" to model.outputs' in run_serial(exit_code=2)
+    assert "Set step_multiple" in run_serial("mean8d_*.txt", exit_code=2)
+    run_serial("mean8d_*.txt", exit_code=0, steps=24, slices=3, step_multiple=8)
+    assert set(read_files(tmp_path / "result_0", "*/outputs/mean8d_*").values()) == {b"8\n"}
+
+
+def test_start_of_a_continuation_with_one_slice_is_checked(tmp_path: Path) -> None:
+    def run_continuation(start_step: int, exit_code: int, **keys: int) -> str:
+        job_path = write_counter_job(
+            tmp_path / "job.toml",
+            {"outputs": ["mean*"]},
+            make_mean_script(4),
+            steps=start_step,
+            slices=1,
+        )
+        Client(None).run("serial", job_path, "--raw", tmp_path / f"first_{start_step}")
+        source = {"path": f"first_{start_step}/slice_00000"}
+        job = {"steps": 6, "slices": 1, "continue_from": source, "model": {"directory": "counter"}}
+        write_command_job(job_path, job | keys)
+        return (
+            Client(None)
+            .run("serial", job_path, "--raw", tmp_path / "next", exit_code=exit_code)
+            .stderr
+        )
+
+    assert "Set step_multiple" in run_continuation(6, exit_code=2)
+    run_continuation(8, exit_code=0, step_multiple=4)
+    assert read_files(tmp_path / "next", "*/outputs/*") == {
+        "slice_00000/outputs/mean4d_12.txt": b"4\n"
+    }
+
+
 def test_output_with_a_date_is_named(tmp_path: Path) -> None:
     script = COUNTER_SCRIPT + "date +%F > date.txt\n"
     job_path = write_counter_job(tmp_path / "job.toml", {"outputs": ["*.txt"]}, script)
