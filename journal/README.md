@@ -45,6 +45,7 @@ open ones.
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [retention-by-uptime](retention-by-uptime.md) | How does a result expire without any trusted wall clock? |
 | [three-assumptions](three-assumptions.md) | Do rollbacks in two domains, raw clones and bit flips in memory really have no fix? |
+| [run-queue](run-queue.md) | Who starts a queued run, and what do 10,000 queued and 100,000 stored runs cost? |
 | [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
 | [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
 | [founding-and-recovery](founding-and-recovery.md) | Who may start a cluster, and how does one continue after a lost majority or a restore? |
