@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "job/deadline.h"
+#include "protocol/core/precedence.h"
 
 namespace parareal::api {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 // A batch is submitted through several nodes, each of which must soon know the others' runs.
 constexpr std::chrono::seconds kMaxAdmissionCacheAge{1};
 constexpr size_t kMaxRelistedRunCount = 32;
+// Of a run's remaining time, for the forecast's error and for failures.
+constexpr double kReserveShare = 0.1;
 
 DeadlineVerdict decline_deadline(const pb::Job& job, const std::string& cause) {
   return {true,
@@ -18,21 +21,30 @@ DeadlineVerdict decline_deadline(const pb::Job& job, const std::string& cause) {
                        format_deadline(job.deadline_at_ms()), cause)}};
 }
 
-// Returns the index of a run that meets its feasible deadline only without inputs.back().
+bool is_late(const pb::Job& job, const RunForecast& run, int64_t now_ms, double reserve_share) {
+  return add_seconds(now_ms, (1 + reserve_share) * run.remaining_s) > job.deadline_at_ms();
+}
+
+// Returns the index of a run with a feasible deadline whose reserve inputs.back() would use.
 std::optional<size_t> find_displaced_run(const Workload& workload,
                                          std::span<const ForecastInput> inputs,
                                          std::span<const RunForecast> forecasts, int64_t now_ms) {
-  const auto is_late = [&](size_t index, std::span<const RunForecast> runs) {
-    const pb::Job& job = inputs[index].job;
-    return job.deadline_at_ms() > 0 && !job.is_deadline_infeasible() && runs[index].is_measured &&
-           add_seconds(now_ms, runs[index].remaining_s) > job.deadline_at_ms();
+  const auto get_order = [](const pb::Job& job) {
+    return std::pair(get_rank(job), job.deadline_at_ms());
   };
   std::vector<RunForecast> earlier_forecasts;
   for (size_t index = 0; index + 1 < inputs.size(); ++index) {
-    if (!is_late(index, forecasts)) continue;
+    const pb::Job& job = inputs[index].job;
+    if (job.deadline_at_ms() == 0 || job.is_deadline_infeasible() ||
+        !forecasts[index].is_measured || !is_late(job, forecasts[index], now_ms, kReserveShare)) {
+      continue;
+    }
     if (earlier_forecasts.empty())
       earlier_forecasts = workload.predict_runs(inputs.first(inputs.size() - 1));
-    if (!is_late(index, earlier_forecasts)) return index;
+    // A run that is already using its reserve keeps the rest from those that would precede it.
+    const bool is_preceded = get_order(inputs.back().job) <= get_order(job);
+    if (!is_late(job, earlier_forecasts[index], now_ms, is_preceded ? 0 : kReserveShare))
+      return index;
   }
   return std::nullopt;
 }
@@ -61,11 +73,13 @@ DeadlineVerdict judge_deadline(const Workload& workload, const ForecastInput& ru
   if (finish_ms > run.job.deadline_at_ms()) {
     causes.push_back(fmt::format("the run would end {:.0f} s after it",
                                  1e-3 * (finish_ms - run.job.deadline_at_ms())));
+  } else if (is_late(run.job, forecasts.back(), now_ms, kReserveShare)) {
+    causes.push_back(fmt::format("the run would have under {:.0f}% of slack", 100 * kReserveShare));
   }
   if (const std::optional<size_t> index = find_displaced_run(workload, inputs, forecasts, now_ms)) {
     const ForecastInput& other = inputs[*index];
     causes.push_back(fmt::format(
-        "{} would then miss deadline={}",
+        "{} might then miss deadline={}",
         other.run_id.empty() ? "queued runs" : fmt::format("run {:?}", other.job.name()),
         format_deadline(other.job.deadline_at_ms())));
   }

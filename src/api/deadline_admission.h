@@ -15,7 +15,7 @@ struct DeadlineVerdict {
   std::vector<std::string> warnings{};
 };
 
-// A deadline is infeasible if the forecast misses it, or another run's because of it. The later
+// A deadline is infeasible if the forecast leaves it, or another run's, too little slack. The later
 // forecasts of this node count `run`, which is new or replaces the run with its ID.
 void admit_deadline(Workload& workload, const ForecastInput& run,
                     const std::function<void(const DeadlineVerdict&)>& callback);

@@ -103,7 +103,7 @@ def test_deadline_that_would_displace_another_is_infeasible(cluster: Cluster) ->
     first_id = cluster.submit_by_http(first_job)
     status = cluster.post_job(make_job(5 * HOUR_S, deadline=format_time_stamp(8 * HOUR_S))).body
     assert not status["deadline_accepted"]
-    assert 'run "first" would then miss' in status["warnings"][-1]
+    assert 'run "first" might then miss' in status["warnings"][-1]
     assert cluster.get_status(first_id)["meets_deadline"]
     status = cluster.post_job(make_job(HOUR_S / 2, deadline=format_time_stamp(HOUR_S))).body
     assert status["deadline_accepted"]
@@ -131,3 +131,15 @@ def test_continuation_of_a_held_run_has_no_slack(cluster: Cluster, tmp_path: Pat
     result = cluster.run("submit", write_job(tmp_path / "job.toml", **keys))
     assert "the deadline is not checked" in result.stderr
     wait_until(lambda: "slack_s" not in cluster.get_status(result.stdout.strip()))
+
+
+def test_admission_keeps_a_reserve_but_accepts_15_percent_of_slack(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    job = make_job(10 * HOUR_S)
+    duration_s = cluster.read_json("plan", write_job(tmp_path / "job.toml", **job))["duration_s"]
+    status = cluster.post_job(job | {"deadline": format_time_stamp(1.05 * duration_s)}).body
+    assert "under 10% of slack" in status["warnings"][-1]
+    cluster.run("delete", status["run_id"])
+    status = cluster.post_job(job | {"deadline": format_time_stamp(1.15 * duration_s)}).body
+    assert status["deadline_accepted"]
