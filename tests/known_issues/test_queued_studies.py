@@ -1,24 +1,9 @@
-"""Deadlines and perturbations that are accepted although they cannot take effect."""
+"""Perturbations that are accepted although they cannot take effect."""
 
 import sys
-from datetime import UTC, datetime, timedelta
 
-from support.harness import REPOSITORY, SMALL_JOB, Client, write_job
+from support.harness import REPOSITORY, Client
 from support.scenarios import assert_promise, known_issue
-
-
-@known_issue("promise-90", is_race=True)
-def test_deadline_behind_a_queued_predecessor_is_infeasible(start_cluster, tmp_path):
-    cluster = start_cluster(3)
-    # Each run takes 10 hours of one slot.
-    cost = {"mode": "sleep", "step_cost_us": 1e6}
-    job = SMALL_JOB | {"steps": 36_000, "slices": 4, "tolerance": 0, "cost": cost}
-    run_ids = [cluster.submit_by_http(job) for _ in range(110)]
-    deadline = (datetime.now(UTC) + timedelta(hours=1)).isoformat()
-    job_path = write_job(tmp_path / "job.toml", continue_from=run_ids[-1], deadline=deadline)
-    status = cluster.read_json("submit", job_path)
-    has_warning = any("deadline" in warning for warning in status["warnings"])
-    assert_promise(has_warning, status)
 
 
 @known_issue("input-90")

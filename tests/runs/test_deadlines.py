@@ -143,3 +143,11 @@ def test_admission_keeps_a_reserve_but_accepts_15_percent_of_slack(
     cluster.run("delete", status["run_id"])
     status = cluster.post_job(job | {"deadline": format_time_stamp(1.15 * duration_s)}).body
     assert status["deadline_accepted"]
+
+
+def test_deadline_behind_a_queued_predecessor_gets_a_warning(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    run_ids = [cluster.submit_by_http(make_job(HOUR_S, 4, splitting=False)) for _ in range(110)]
+    path = write_job(tmp_path / "job.toml", continue_from=run_ids[-1], deadline="1h")
+    assert any("deadline" in text for text in cluster.read_json("submit", path)["warnings"])
