@@ -22,6 +22,10 @@ the run has these values" is the same answer to the client. The clients do not r
 Suspending the tasks would keep unsaved work, but also the workers' memory and the slices' polling, for any number of held runs. Instead, nodes drop a held run's
 unsaved slices, and a release is the existing recovery from the loss of all owners. It needed one condition each in the slice, its host, the ledger and the holder.
 
+At first a release started its run at once. Holding 1,500 members one after another let the queue start each next one just before its own hold, and their release then left 1,440
+runs started on 5 slots, where the limit is 32. A released run now waits for the queue. That is a flag of its own, since compute nodes know no run that awaits its first start, and would miss the hold.
+Its test then started 33 to 35 runs, because a change of control spread only with the next heartbeat. It now spreads at once, like a start.
+
 `state` has five documented values, and clients take an unknown one for an end, so a held run is `queued` with `held`. The Python iterator skipped the slices of
 queued runs, and would have hidden those of a held one.
 

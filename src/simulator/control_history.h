@@ -1,6 +1,7 @@
 // Checks what clients see of one run's priority, deadline, retention and hold.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@ namespace parareal::simulator {
 class ControlHistory {
  public:
   void record_request(const pb::RunControl& change) { changes_.push_back(change); }
+  bool has_hold_request() const { return std::ranges::any_of(changes_, &pb::RunControl::is_held); }
   // Whether a request that can apply to `version` or a later one sets a retention below `days`.
   bool may_shorten_retention(uint64_t version, double days) const;
 

@@ -292,7 +292,8 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
   loop_.require(status.is_queued() == (is_provisional && status.state() == pb::RUN_STATE_RUNNING),
                 "answer: run {} has is_queued={} with is_provisional={}", status.run_id(),
                 status.is_queued(), is_provisional);
-  loop_.require(!status.awaits_start() || !earlier.has_started || may_be_lost(status.run_id()),
+  loop_.require(!status.awaits_start() || !earlier.has_started || run.controls.has_hold_request() ||
+                    may_be_lost(status.run_id()),
                 "guarantee 6: started run {} is in the queue again", status.run_id());
   run.knowledge.has_started |= !status.awaits_start();
   if (is_provisional && run.knowledge.has_left_queue && !may_be_lost(status.run_id())) {

@@ -69,7 +69,7 @@ pb::RunStatus make_brief_status(const Membership& membership, const Row& row) {
   status.set_predecessor_run_id(entry.predecessor_run_id());
   status.set_state(is_record_lost(membership, summary) ? pb::RUN_STATE_FAILED : summary.state());
   if (status.state() == pb::RUN_STATE_RUNNING) {
-    status.set_awaits_start(summary.awaits_start());
+    status.set_awaits_start(awaits_queue(summary));
     status.set_is_queued(entry.awaits_predecessor());
   }
   *status.mutable_control() = summary.control();
@@ -149,7 +149,7 @@ void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
         is_record_lost(membership, summary) ? "failed" : get_state_name(summary, entry);
     if (!matches_state(request.filter(), state)) return;
     ++state_counts[state];
-    if (request.has_max_queued_count() && awaits_start(summary) &&
+    if (request.has_max_queued_count() && awaits_queue(summary) &&
         !first_ids.contains(summary.run_id())) {
       if (!is_held(summary)) add_omitted_run(summary, entry, omitted_groups);
       return;

@@ -62,7 +62,7 @@ bool Catalog::is_deleted(const std::string& run_id) const {
 
 bool Catalog::is_held(const std::string& run_id) const {
   const pb::RunSummary* summary = find(run_id);
-  return summary && parareal::is_held(*summary);
+  return summary && (parareal::is_held(*summary) || summary->awaits_resume());
 }
 
 bool Catalog::has_released_checkpoints(const std::string& run_id) const {
@@ -89,7 +89,9 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   }
   const bool has_same_state = known && known->state() == summary.state() &&
                               known->is_deleted() == summary.is_deleted() &&
-                              known->awaits_start() == summary.awaits_start();
+                              known->awaits_start() == summary.awaits_start() &&
+                              known->awaits_resume() == summary.awaits_resume() &&
+                              known->control().version() == summary.control().version();
   if (known && is_active(*known)) active_storage_bytes_ -= known->storage_bytes();
   if (is_active(summary)) active_storage_bytes_ += summary.storage_bytes();
   table_.put(summary.run_id(), summary, is_rumor);

@@ -36,6 +36,7 @@ class Catalog {
   // On a storage node, these are false for an unknown run.
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
+  // Also true after the release, until the queue starts the run again.
   bool is_held(const std::string& run_id) const;
   // Whether the run is complete or deleted. A failed or cancelled one keeps them for its retry.
   bool has_released_checkpoints(const std::string& run_id) const;
@@ -48,7 +49,7 @@ class Catalog {
   // The runs that have not ended.
   const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 
-  // `listener` is called when a run appears, starts, ends or is deleted, but for no other change.
+  // `listener` is called only when a run appears, starts, ends, is deleted or gets another control.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   // `listener` is called for every change of a summary.
   void add_summary_listener(Listener listener) {

@@ -30,6 +30,12 @@ inline bool is_held(const pb::RunSummary& summary) {
   return summary.control().is_held() && summary.state() == pb::RUN_STATE_RUNNING;
 }
 
+// Whether the run needs the queue to start it, for the first time or after a hold.
+inline bool awaits_queue(const pb::RunSummary& summary) {
+  return (summary.awaits_start() || summary.awaits_resume()) &&
+         summary.state() == pb::RUN_STATE_RUNNING;
+}
+
 // With every field present.
 inline pb::RunControl get_run_control(const pb::RunSummary& summary, const pb::Job& job) {
   pb::RunControl control = summary.control();

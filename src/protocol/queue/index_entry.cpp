@@ -68,7 +68,7 @@ void update_index_entry(pb::Register& value) {
 
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
   if (is_held(summary)) return "held";
-  if (is_active(summary) && (summary.awaits_start() || entry.awaits_predecessor())) return "queued";
+  if (is_active(summary) && (awaits_queue(summary) || entry.awaits_predecessor())) return "queued";
   return kRunStateNames[pb::RunState_IsValid(summary.state()) ? summary.state()
                                                               : pb::RUN_STATE_FAILED];
 }

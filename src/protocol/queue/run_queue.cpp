@@ -34,9 +34,14 @@ bool can_change_register(const Membership& membership, const pb::RunSummary& sum
   return margin > 0;
 }
 
+int count_started_runs(const Catalog& catalog) {
+  return static_cast<int>(
+      std::ranges::count_if(catalog.get_active_table().get_entries(),
+                            [](const auto& entry) { return !entry.second.awaits_resume(); }));
+}
+
 int count_queued_runs(const Catalog& catalog) {
-  return static_cast<int>(catalog.get_active_run_ids().size() -
-                          catalog.get_active_table().get_entries().size());
+  return static_cast<int>(catalog.get_active_run_ids().size()) - count_started_runs(catalog);
 }
 
 Intervals get_update_delay(const Catalog& catalog) {
@@ -77,8 +82,7 @@ Result<bool> RunQueue::begin_submission() {
 pb::QueueStatus RunQueue::get_status() const {
   pb::QueueStatus status;
   status.set_queued_count(count_queued_runs(context_.catalog));
-  status.set_started_count(
-      static_cast<int>(context_.catalog.get_active_table().get_entries().size()));
+  status.set_started_count(count_started_runs(context_.catalog));
   status.set_started_limit(get_started_limit());
   status.set_active_limit(context_.runtime.get_config().max_active_run_count);
   return status;
@@ -185,7 +189,7 @@ void RunQueue::update() {
     summaries.push_back(&summary);
     positions_.push_back({run_id, 0, 0});
     if (is_blocked_by_predecessor(entry)) {
-      if (summary.awaits_start()) blocked_indexes.push_back(index);
+      if (awaits_queue(summary)) blocked_indexes.push_back(index);
       continue;
     }
     const Precedence precedence = get_precedence(summary, entry);
@@ -196,7 +200,7 @@ void RunQueue::update() {
                           .is_deadline_infeasible = precedence.is_deadline_infeasible,
                           .submitted_at_ms = entry.submitted_at_ms(),
                           .serial_time_ms = 1e-3 * entry.nominal_work(),
-                          .is_started = !summary.awaits_start(),
+                          .is_started = !awaits_queue(summary),
                           .index = index});
   }
   promote_long_runs(candidates, get_started_limit() / 2);

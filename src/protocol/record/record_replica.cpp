@@ -555,7 +555,7 @@ void RecordReplica::prompt_frontier() {
   if (state_.get_summary().awaits_start()) return;
   if (state_.get_job().awaits_predecessor()) return request_start();
   if (needs_cpu_class(state_.get_job().problem())) return;
-  if (is_held(state_.get_summary()) || importer_.is_advancing()) {
+  if (state_.get_summary().awaits_resume() || importer_.is_advancing()) {
     prompted_at_ = kDistantPast;
     prompted_saved_count_ = state_.get_saved_count();
     return;

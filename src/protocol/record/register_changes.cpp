@@ -14,14 +14,16 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
   if (value.summary().state() != pb::RUN_STATE_RUNNING) return false;
   value.mutable_summary()->set_state(state);
   value.mutable_summary()->clear_awaits_start();
+  value.mutable_summary()->clear_awaits_resume();
   value.set_finished_at_ms(std::max(wall_time_ms, value.definition().submitted_at_ms()));
   if (state == pb::RUN_STATE_FAILED) *value.mutable_failure() = failure;
   return true;
 }
 
 bool start_run(pb::Register& value) {
-  if (!awaits_start(value.summary()) || is_held(value.summary())) return false;
+  if (!awaits_queue(value.summary()) || is_held(value.summary())) return false;
   value.mutable_summary()->clear_awaits_start();
+  value.mutable_summary()->clear_awaits_resume();
   return true;
 }
 
@@ -85,6 +87,10 @@ bool update_control(pb::Register& value, const pb::RunControl& change) {
   pb::RunControl& control = *value.mutable_summary()->mutable_control();
   control.MergeFrom(change);
   control.set_version(change.version() + 1);
+  // The queue gives its slots to other runs, so its release must not exceed the limit of started
+  // runs.
+  if (is_held(value.summary()) && !value.summary().awaits_start())
+    value.mutable_summary()->set_awaits_resume(true);
   return true;
 }
 

@@ -101,7 +101,7 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_predecessor_run_id(job.predecessor_run_id());
   *status.mutable_data_set_ids() = job.data_set_ids();
   status.set_is_queued(job.awaits_predecessor() && status.state() == pb::RUN_STATE_RUNNING);
-  status.set_awaits_start(awaits_start(value.summary()));
+  status.set_awaits_start(awaits_queue(value.summary()));
   *status.mutable_index_entry() = make_index_entry(value.definition());
   if (value.has_failure()) *status.mutable_failure() = value.failure();
   status.set_submitted_at_ms(value.definition().submitted_at_ms());

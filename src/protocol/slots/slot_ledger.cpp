@@ -83,9 +83,6 @@ SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
     listener_();
   });
   context.catalog.add_listener([this](const pb::RunSummary&) { swept_at_ = kDistantPast; });
-  context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
-    if (context_.catalog.is_held(summary.run_id())) swept_at_ = kDistantPast;
-  });
 }
 
 const pb::SlotDemand* SlotLedger::find(const GangKey& key) const {

@@ -130,7 +130,7 @@ TEST(RunControlTest, DelayedRequestDoesNotUndoALaterOne) {
 TEST(RunControlTest, AcknowledgedRetentionIsNeverLostToTheEarlierOnesExpiry) {
   int kept_count = 0;
   int expired_count = 0;
-  for (Duration delay = 4s; delay < 6s; delay += 100ms) {
+  for (Duration delay = 4s; delay < 8s; delay += 100ms) {
     Scenario scenario({.node_count = 3, .solve_duration = 10ms});
     SimulatedCluster& cluster = scenario.get_cluster();
     scenario.submit_job();
@@ -195,6 +195,32 @@ TEST(RunControlTest, RetryOfAThinnedRunRegeneratesNoReleasedState) {
   cluster.set_task_observer({});
   wait_for_recovery(cluster, {}, /*timeout_scale=*/1);
   wait_for_cleanup(cluster);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RunControlTest, ReleasedRunsWaitForTheLimitOfStartedRuns) {
+  Scenario scenario({.node_count = 3, .solve_duration = 100s});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const auto get_queue = [&] {
+    return cluster.execute_request(make_cluster_request()).cluster().queue();
+  };
+  const int started_limit = get_queue().started_limit();
+  std::vector<pb::RunStatus> held_runs;
+  for (int index = 0; index < started_limit + 10; ++index) {
+    const pb::RunStatus run =
+        cluster.execute_request(make_submit_request(std::to_string(index), scenario.get_job()))
+            .run();
+    scenario.get_loop().run_for(200ms);
+    held_runs.push_back(cluster.execute_request(make_hold_request(run, true)).run());
+  }
+  for (const pb::RunStatus& run : held_runs) {
+    cluster.execute_request(make_hold_request(run, false));
+    scenario.get_loop().run_for(200ms);  // The limit is exact only while the catalogs agree.
+  }
+  scenario.get_loop().run_for(5s);
+  const pb::ClientResponse list = cluster.execute_request(make_list_request());
+  EXPECT_EQ(std::ranges::count_if(list.runs(), &pb::RunStatus::awaits_start), 10);
+  EXPECT_EQ(get_queue().started_count(), started_limit);
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

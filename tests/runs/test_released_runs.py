@@ -4,10 +4,8 @@ from collections.abc import Callable
 
 from support.harness import SLOW_JOB, SMALL_JOB, Cluster
 from support.run_records import restart_with_keys
-from support.scenarios import assert_promise, known_issue
 
 
-@known_issue("promise-80")
 def test_released_run_waits_for_the_limit_of_started_runs(
     start_cluster: Callable[..., Cluster],
 ) -> None:
@@ -23,4 +21,4 @@ def test_released_run_waits_for_the_limit_of_started_runs(
     for node_index in range(3):
         cluster.wait_for_state(urgent_id, "running", node_index=node_index)
     state = cluster.read_json("release", low_id)["state"]
-    assert_promise(state == "queued", f"the released run is {state}")
+    assert state == "queued"
