@@ -41,6 +41,9 @@ committer's thread, and messages wait for them. An unloaded record keeps its cat
 | Until no record has work after that restart | 90 s | 29 and 62 s |
 | A replaced disk | 18 s | 36 s, twice |
 
+Most of the peak after a restart was a burst: with one unloading pass per second, 3,035 records were loaded at once. A pass after every 128 loads lowered
+the peak of 4,000 runs from 198 to 151 MiB.
+
 The host's load varied between 20 and 100, so the times are rough. A replaced disk probably became slower because each fetch and each sync now loads a record on the other holders, 8 at a time.
 
 **The targets for 100,000 runs are probably missed** ([figures](../docs/performance.md#a-night-of-small-runs)). A node had 72,692 blobs for 5,104 runs, and each costs an estimated 750 bytes in

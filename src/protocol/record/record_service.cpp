@@ -16,6 +16,8 @@ namespace {
 constexpr Intervals kActivityTimeout{1};
 // The memory of a replica without slices.
 constexpr int kRecordSizeInSlices = 8;
+// A check of all records loads thousands per second, so each of its ticks unloads some.
+constexpr int kMaxRecentLoadCount = 128;
 // Each live holder leaves a start to those before it for this long.
 constexpr Intervals kStartHedgeDelay{1.5};
 
@@ -104,6 +106,7 @@ void RecordService::handle_loaded_record(const std::string& run_id,
     maintenance_.enqueue(run_id);
   }
   if (!state) return;
+  ++recent_load_count_;
   auto replica =
       std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
                                       *std::move(state), entry.is_caught_up && is_intact);
@@ -242,7 +245,11 @@ void RecordService::handle_tick() {
     }
     check_old_disk_recovery();
   }
-  if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod)) unload_replicas();
+  if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod) ||
+      recent_load_count_ >= kMaxRecentLoadCount) {
+    recent_load_count_ = 0;
+    unload_replicas();
+  }
 }
 
 void RecordService::check_old_disk_recovery() {

@@ -88,6 +88,7 @@ class RecordService {
   std::unordered_map<std::string, Instant> use_times_;  // Of the replicas, by run ID.
   uint64_t checked_boot_id_ = 0;
   Instant unloaded_at_ = kDistantPast;
+  int recent_load_count_ = 0;  // Since the last unload_replicas.
 };
 
 }  // namespace parareal
