@@ -52,6 +52,8 @@ No run on real machines has checked the new constants. A measured exchange time 
 
 With 15% of slack over the floor and a fifth of the slots down for 10 s, 22 of 300 accepted runs were up to 1.7 s late, in a night of 124 s. The forecast had given 110 s.
 Its error was not isolated. The slack is the same for all runs by design, so a long sequential run is delayed until it has as little as the tightest ensemble.
+With admission's reserve of 10%, that night still had 15 of 299 accepted runs late, and another seed 12 of 301, by at most 0.9 s. They took 1.15 and 1.13 times their floors,
+for which the forecast had given 0.99 and 1.01: it does not count a small run's start and end, or the outage. The reserve does not cover an error of that size.
 
 600 runs with distinct deadlines took 26 s to submit, and `status` 85 ms, since each call computed a whole forecast. With one allocation per event, and a reused forecast above 64 runs,
 they took 8.5 s and 1 ms. The answer to a submission can then lack `slack_s`.
