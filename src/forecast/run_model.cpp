@@ -103,6 +103,7 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
   requests_.precedence = get_precedence(input.job);
   requests_.time_to_deadline_us =
       1e3 * static_cast<double>(input.job.deadline_at_ms() - costs.wall_time_ms);
+  requests_.gang_cost_ratio = 1;  // make_requests includes it in the work.
   requests_.owner_hash = compute_short_hash(input.job.owner());
   requests_.fine_solve_us = 1e6 * fine_solve_s;
 

@@ -5,8 +5,24 @@
 namespace parareal {
 namespace {
 
+// The first tasks include the start of the workers and of their links.
+constexpr int kMinMeasuredTaskCount = 3;
+constexpr double kMaxGangCostRatio = 4;
+
 SlotRequest make_gang_request(const pb::SlotDemand& demand) {
   return {demand.gang_work(), demand.max_gang_size(), demand.member_node_hashes_size()};
+}
+
+double compute_gang_cost_ratio(std::span<const pb::SlotDemand* const> demands) {
+  double work = 0;
+  double cost = 0;
+  for (const pb::SlotDemand* demand : demands) {
+    const pb::GangUsage& usage = demand->gang_usage();
+    if (usage.task_count() < kMinMeasuredTaskCount || demand->fine_solve_us() == 0) continue;
+    work += demand->gang_work();
+    cost += demand->gang_work() * usage.slot_us_per_work() / demand->fine_solve_us();
+  }
+  return work > 0 ? std::clamp(cost / work, 1.0, kMaxGangCostRatio) : 1;
 }
 
 }  // namespace
@@ -14,6 +30,7 @@ SlotRequest make_gang_request(const pb::SlotDemand& demand) {
 RunRequests make_run_requests(std::span<const pb::SlotDemand* const> demands) {
   RunRequests run{.precedence = get_precedence(*demands[0]),
                   .owner_hash = demands[0]->owner_hash()};
+  run.gang_cost_ratio = compute_gang_cost_ratio(demands);
   int saved_count = 0;
   int declined_count = 0;
   for (const pb::SlotDemand* demand : demands) {

@@ -30,6 +30,12 @@ TEST(SlotAllocationTest, RunsOfOneOwnerEndTogether) {
   EXPECT_EQ(grants[1].chain_slot_count, 30);
 }
 
+TEST(SlotAllocationTest, RunWhoseGangIsInefficientGetsTheSlotsToEndWithTheOthers) {
+  RunRequests inefficient = make_sequential_run(100);
+  inefficient.gang_cost_ratio = 3;
+  EXPECT_EQ(allocate_two_runs(make_sequential_run(100), inefficient)[1].chain_slot_count, 30);
+}
+
 TEST(SlotAllocationTest, OwnerWithLittleWorkEndsAtMostTwiceAsSoon) {
   RunRequests small = make_sequential_run(50);
   small.owner_hash = 1;

@@ -22,6 +22,8 @@ struct RunRequests {
   double time_to_deadline_us = 0;  // Unused without a deadline; negative once that has passed.
   uint32_t owner_hash = 0;
   double fine_solve_us = 0;  // 0 counts as the mean of the other runs.
+  // The slot time of its gangs per unit of work, at their present sizes, over that on one slot.
+  double gang_cost_ratio = 1;
   int slots_per_solve = 1;   // Multiplies the work and the counts of `chain` and `tasks`.
   bool is_chain_unsplit = false;
   SlotRequest chain{};

@@ -74,12 +74,13 @@ std::vector<Load> make_loads(std::span<const RunRequests> runs) {
   for (const RunRequests& run : runs) {
     const double solve_us = run.fine_solve_us > 0 ? run.fine_solve_us : mean_solve_us;
     const double width = run.slots_per_solve;
+    const double gang_solve_us = solve_us * run.gang_cost_ratio;
     const double task_work = run.segments.empty()
                                  ? run.tasks.work
                                  : std::min<double>(run.tasks.work, run.tasks.max_count);
     Load& load =
-        loads.emplace_back(loads.size(), run.owner_hash, width * run.chain.work * solve_us,
-                           get_segment_work(run) * solve_us, width * task_work * solve_us,
+        loads.emplace_back(loads.size(), run.owner_hash, width * run.chain.work * (run.is_chain_unsplit ? solve_us : gang_solve_us),
+                           get_segment_work(run) * gang_solve_us, width * task_work * solve_us,
                            SlotShare{width * run.chain.max_count, 0, width * run.tasks.max_count});
     for (const SlotRequest& segment : run.segments)
       load.limit.segment_slot_count += segment.max_count;
