@@ -159,8 +159,16 @@ def restart_with_clock(cluster, node_index, offset_s=0):
 
 
 def assign_failure_domains(cluster, domains):
-    """Restarts all nodes, each in the failure domain at its index in `domains`."""
+    """Restarts all nodes, each in the failure domain at its index in `domains`.
+
+    Returns once all have caught up, so that a later outage does not overlap this restart (hang-15).
+    """
     cluster.stop_nodes()
     for index, domain in enumerate(domains):
         cluster.configure_node(index, failure_domain=domain)
     cluster.start_nodes()
+
+    def has_caught_up(index):
+        return "caught up with the runs" in cluster.read_log(index).rpartition(" started: ")[2]
+
+    wait_until(lambda: all(map(has_caught_up, range(len(cluster.nodes)))))
