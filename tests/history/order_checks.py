@@ -89,12 +89,23 @@ def check_queued_state(run: RunTimeline) -> Iterator[str]:
     held_s = run.get_first_request_time("hold")
     releases = filter(is_successful, run.select_operations("release"))
     released_s = min((each.end_s for each in releases), default=math.inf)
+    # A released run returns to the queue, and stays out of it once a later request sees it running.
+    resumed_s = min(
+        (
+            each.end_s
+            for each in run.observations
+            if each.start_s > released_s
+            and each.state == "running"
+            and each.operation.kind != "slices"
+        ),
+        default=math.inf,
+    )
     for observation in run.observations:
         has_started = (
             observation.min_saved_count > max_queued_count or observation.start_s > started_s
         )
-        may_be_held = held_s < observation.end_s and observation.start_s < released_s
-        if observation.state == "queued" and has_started and not may_be_held:
+        may_be_requeued = held_s < observation.end_s and observation.start_s < resumed_s
+        if observation.state == "queued" and has_started and not may_be_requeued:
             yield f"{observation.operation.describe()} is queued, but started by {started_s:.3f}"
 
 
