@@ -98,8 +98,10 @@ def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster
     cluster.kill_node(2)
     (directory / "data").rename(directory / "snapshot")
     cluster.start_nodes()
-    # `cluster up` may return before the retirement is gossiped. The rumor of a run carries it.
     cluster.make_client(2).complete_run(make_job())
+    # The retirement may not be gossiped yet. A mode change gives the node's entry to a majority.
+    for command in ("drain", "resume"):
+        cluster.make_client(2).run("cluster", command, "node-2")
     cluster.kill_node(2)
     shutil.rmtree(directory / "data")
     (directory / "snapshot").rename(directory / "data")
