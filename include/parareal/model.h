@@ -163,7 +163,9 @@ typedef enum PararealFieldRole {
   PARAREAL_FIELD_BOUNDS = 4,
   PARAREAL_FIELD_CELL_AREA = 5, /* Along the state's horizontal dimensions. */
   /* One value: the time of step index 0, in `units` "seconds since DATE" of the noleap calendar. */
-  PARAREAL_FIELD_START_TIME = 6
+  PARAREAL_FIELD_START_TIME = 6,
+  /* As STATE, for a variable that the solvers compute from the others and never read. */
+  PARAREAL_FIELD_DERIVED_STATE = 7
 } PararealFieldRole;
 
 /* Metadata for NetCDF output. `units` and `standard_name` follow CF and may be NULL. */

@@ -228,7 +228,7 @@ bool HostedInstance::decode_model_info() {
 int32_t HostedInstance::describe_fields(PararealFieldCallback callback, void* context) {
   const auto add_field = [&](const Message& request) -> std::optional<Message> {
     const int64_t role = request.get_integer(0);
-    if (request.kind != MessageKind::kAddField || role < 0 || role > PARAREAL_FIELD_START_TIME)
+    if (request.kind != MessageKind::kAddField || role < 0 || role > PARAREAL_FIELD_DERIVED_STATE)
       return std::nullopt;
     PararealField field{static_cast<PararealFieldRole>(role),
                         request.get_text(0),

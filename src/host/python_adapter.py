@@ -36,7 +36,7 @@ MAX_ERROR_LENGTH = 1000
 FAILED_STATUS = 1
 REJECTED_STATUS = 0x52454A
 # The values of PararealFieldRole and PararealReduction.
-STATE_ROLE, COORDINATE_ROLE, START_TIME_ROLE = 0, 1, 6
+STATE_ROLE, COORDINATE_ROLE, START_TIME_ROLE, DERIVED_STATE_ROLE = 0, 1, 6, 7
 REDUCE_MAX, REDUCE_SUM = 0, 1
 PAD_MODES = ("constant", "edge", "wrap")
 # An undeclared file, program or package can cause these.
@@ -565,7 +565,8 @@ class Instance:
         for name, (dimensions, labels, values, role) in self._fields:
             if values is not None:
                 map_values(TRANSFER_BUFFER_DESCRIPTOR, values.size)[:] = values
-            integers = [role, values is not None, len(dimensions), *dimensions.values()]
+            sent_role = DERIVED_STATE_ROLE if name in self._derived_names else role
+            integers = [sent_role, values is not None, len(dimensions), *dimensions.values()]
             texts = [str(name), *labels, *dimensions]
             exchange_messages(Message(Kind.ADD_FIELD, integers, texts=texts))
 

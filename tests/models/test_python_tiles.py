@@ -191,3 +191,27 @@ def test_notebook_gives_arrays_dates_and_runs(start_cluster, tmp_path, monkeypat
     continuation.wait_until_complete()
     with continuation.open_dataset(tmp_path / "continuation.nc") as dataset:
         assert str(dataset.time.values[-1]) == "2031-03-01 00:00:00"
+
+
+def test_perturbation_applies_only_to_the_variables_of_the_solver(tmp_path):
+    def solve_member(amplitude, member_index, exit_code=0):
+        job_path = tmp_path / "job.toml"
+        job_path.write_text(
+            f"""
+            steps = 1
+            slices = 1
+            model = {{ source = "{REACTION_PATH}", size = 8 }}
+            ensemble.perturbation = {{ count = 2, amplitude = {amplitude} }}
+            """
+        )
+        arguments = ["--member", member_index, "--raw", tmp_path / str(member_index)]
+        return Client(environment=ENVIRONMENT).run(
+            "serial", job_path, *arguments, exit_code=exit_code
+        )
+
+    refusal = solve_member("{ reaction_rate = 0.01 }", 0, exit_code=2)
+    assert "amplitude.reaction_rate names a derived variable" in refusal.stderr
+    # The derived variable has other units, which do not make a single number ambiguous.
+    solve_member(0.001, 0)
+    solve_member(0.001, 1)
+    assert compute_digests(tmp_path / "0") != compute_digests(tmp_path / "1")

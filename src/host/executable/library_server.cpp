@@ -182,7 +182,8 @@ Message encode_model_info(const PararealModelInfo& info, const ServiceLink& link
 void add_field(void* /*host*/, const PararealField* field) {
   const PararealArray& array = field->array;
   const std::span shape(array.shape, std::clamp(array.rank, 0, PARAREAL_MAX_RANK));
-  const bool has_values = array.values != nullptr && field->role != PARAREAL_FIELD_STATE;
+  const bool has_values = array.values != nullptr && field->role != PARAREAL_FIELD_STATE &&
+                          field->role != PARAREAL_FIELD_DERIVED_STATE;
   Message message{
       MessageKind::kAddField,
       {field->role, has_values, array.rank},

@@ -81,7 +81,8 @@ Result<ModelDescription> decode_fields(const pb::ModelDescription& description,
                             {entry.dimension_names().begin(), entry.dimension_names().end()},
                             {entry.shape().begin(), entry.shape().end()},
                             {},
-                            entry.variable_name()});
+                            entry.variable_name(),
+                            entry.is_derived()});
     ModelField& field = model.fields.back();
     if (defers_large_fields && is_large_blob(entry.value_count() * int64_t{sizeof(double)}) &&
         (field.role == PARAREAL_FIELD_MASK || field.role == PARAREAL_FIELD_INTEGRAL)) {
@@ -129,6 +130,7 @@ EncodedModelDescription encode_model_description(ModelDescription model) {
                                             field.dimension_names.end());
     entry.mutable_shape()->Assign(field.shape.begin(), field.shape.end());
     entry.set_variable_name(field.variable_name);
+    entry.set_is_derived(field.is_derived);
     entry.set_value_count(std::ssize(field.values));
     append_values(std::exchange(field.values, {}), encoded.arrays);
   }

@@ -238,7 +238,9 @@ struct FieldCollector {
 void collect_field(void* host, const PararealField* field) {
   FieldCollector& collector = *static_cast<FieldCollector*>(host);
   const PararealArray& array = field->array;
-  const bool has_values = field->role != PARAREAL_FIELD_STATE;
+  const bool is_derived = field->role == PARAREAL_FIELD_DERIVED_STATE;
+  const PararealFieldRole role = is_derived ? PARAREAL_FIELD_STATE : field->role;
+  const bool has_values = role != PARAREAL_FIELD_STATE;
   if (field->name == nullptr || array.rank < 1 || array.rank > PARAREAL_MAX_RANK ||
       (has_values && array.values == nullptr)) {
     collector.status = make_error(
@@ -247,7 +249,7 @@ void collect_field(void* host, const PararealField* field) {
         copy_text(field->name), array.rank, PARAREAL_MAX_RANK);
     return;
   }
-  ModelField copy{field->role,
+  ModelField copy{role,
                   copy_text(field->name),
                   copy_text(field->units),
                   copy_text(field->standard_name),
@@ -258,6 +260,7 @@ void collect_field(void* host, const PararealField* field) {
     copy.dimension_names.push_back(copy_text(field->dimension_names[axis]));
     copy.shape.push_back(array.shape[axis]);
   }
+  copy.is_derived = is_derived;
   if (has_values) copy.values.assign(array.values, array.values + multiply_extents(copy.shape));
   collector.fields.push_back(std::move(copy));
 }

@@ -14,7 +14,18 @@ namespace {
 
 // A number has one unit, so it cannot be the amplitude of variables in other or unknown units.
 Result<void> check_variables(const Perturbation& perturbation,
-                             std::span<const ModelField> variables) {
+                             std::span<const ModelField> state_fields) {
+  std::vector<ModelField> variables;
+  for (const ModelField& field : state_fields) {
+    if (!field.is_derived) {
+      variables.push_back(field);
+    } else if (perturbation.variable_amplitudes.contains(field.name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "ensemble.perturbation.amplitude.{} names a derived variable, whose noise "
+                        "would have no effect; expected a variable that the solver reads",
+                        field.name);
+    }
+  }
   std::vector<std::string> descriptions;
   bool has_one_unit = true;
   for (const ModelField& variable : variables) {
@@ -69,8 +80,9 @@ Result<std::vector<double>> list_amplitudes(const Perturbation& perturbation,
   std::vector<double> amplitudes;
   for (const ModelField& variable : variables) {
     const auto entry = perturbation.variable_amplitudes.find(variable.name);
+    const double default_amplitude = variable.is_derived ? 0 : perturbation.amplitude;
     const double amplitude =
-        entry == perturbation.variable_amplitudes.end() ? perturbation.amplitude : entry->second;
+        entry == perturbation.variable_amplitudes.end() ? default_amplitude : entry->second;
     const auto mask = std::ranges::find_if(fields, [&](const ModelField& field) {
       return field.role == PARAREAL_FIELD_MASK && find_state_field(fields, field) == &variable;
     });

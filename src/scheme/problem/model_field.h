@@ -27,6 +27,8 @@ struct ModelField {
   std::vector<double> values;
   // The variable of a mask or an integral. Empty if the state has only one.
   std::string variable_name{};
+  // Described as DERIVED_STATE, and held with the role STATE.
+  bool is_derived = false;
   // Set instead of `values` for a large mask or integral of open_model_description.
   ValueReader read_values{};
 
