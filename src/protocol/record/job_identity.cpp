@@ -34,6 +34,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   // A client resolves "07:00" or "8h" anew in each attempt.
   copy.clear_deadline_at_ms();
   copy.clear_is_deadline_infeasible();
+  copy.clear_sampled_step_s();
   copy.clear_predecessor_run_id();
   copy.clear_awaits_predecessor();
   copy.clear_inherited_error_bound();
