@@ -1,5 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(parareal VERSION 0.1.0 LANGUAGES C CXX)
+# The Python package has the only definition of the version, since it is also built without CMake.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python/parareal/_version.py)
+file(STRINGS python/parareal/_version.py version_line REGEX "^__version__")
+string(REGEX MATCH "[0-9.]+" release_version "${version_line}")
+project(parareal VERSION ${release_version} LANGUAGES C CXX)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)

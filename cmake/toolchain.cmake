@@ -12,7 +12,6 @@ add_compile_options(-ffp-contract=off -Wall -Wextra)
 # The example models implement fixed signatures, and these languages cannot omit a parameter's name.
 add_compile_options($<$<COMPILE_LANGUAGE:C>:-Wno-unused-parameter>
                     $<$<COMPILE_LANGUAGE:Fortran>:-Wno-unused-dummy-argument>)
-add_compile_definitions(PARAREAL_VERSION="${PROJECT_VERSION}")
 
 if(PARAREAL_SANITIZERS)
   add_compile_options(-fsanitize=${PARAREAL_SANITIZERS} -fno-sanitize-recover=all -O1 -g1)

@@ -8,6 +8,7 @@ for accepted in run.iterate_slices():
 dataset = run.open_dataset("gulf-stream.nc")
 """
 
+from parareal._version import __version__
 from parareal.client import Client
 from parareal.ensemble import Ensemble
 from parareal.errors import (
@@ -51,5 +52,6 @@ __all__ = [
     "RunStatus",
     "SubmissionWarning",
     "Token",
+    "__version__",
     "inspect_inputs",
 ]

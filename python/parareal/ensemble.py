@@ -58,7 +58,7 @@ class Ensemble(list[Run]):
         if self._ensemble_id is None:
             raise RefusedError(
                 "the runs form no ensemble; expected a job with `ensemble`, first submitted with "
-                "format 5 or later"
+                "release 0.5.0 or later"
             )
         return self._ensemble_id
 

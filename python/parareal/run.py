@@ -232,7 +232,7 @@ class Run:
             variables: Only these state variables and integrals.
             chain: Joins the run with all runs that it continues, with one mean per period.
             chain_from: As `chain`, from the run with this ID on.
-            unverified: Permits a plug-in's run from before format 4. The file is then labelled so.
+            unverified: Permits a plug-in's run from before release 0.4.0, and labels the file so.
         """
         output_path = Path(path).absolute()
         options = format_fetch_options(

@@ -5,6 +5,7 @@
 
 #include "api/endpoints.h"
 #include "api/status_json.h"
+#include "common/version.h"
 
 namespace parareal::api {
 namespace {
@@ -141,7 +142,7 @@ void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast
 Result<void> get_node_metrics(Service& service, const Request& /*request*/,
                               const Responder& respond) {
   MetricWriter writer;
-  writer.add_samples("build_info", "Always 1.", "version", CountsByLabel{{PARAREAL_VERSION, 1}});
+  writer.add_samples("build_info", "Always 1.", "version", CountsByLabel{{kReleaseVersion, 1}});
   writer.add_sample("ready", "1 once this node has joined the cluster.",
                     service.backend.is_ready() ? 1 : 0);
   add_protocol_metrics(writer, service.backend.get_node_statistics());

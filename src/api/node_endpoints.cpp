@@ -6,6 +6,7 @@
 
 #include "api/endpoints.h"
 #include "api/status_json.h"
+#include "common/version.h"
 #include "job/json_reader.h"
 
 namespace parareal::api {
@@ -147,7 +148,7 @@ Result<void> get_health(Service& service, const Request& request, const Responde
   json health{{"status", "ready"}};
   if (request.is_authenticated) {
     health["alive_node_count"] = service.backend.get_node_statistics().live_member_count;
-    health["version"] = PARAREAL_VERSION;
+    health["version"] = kReleaseVersion;
   }
   respond(make_json_response(health));
   return {};

@@ -15,6 +15,7 @@
 
 #include "api/server.h"
 #include "common/memory_limit.h"
+#include "common/version.h"
 #include "daemon/api_backend.h"
 #include "daemon/cluster_binding.h"
 #include "daemon/continuation_starter.h"
@@ -119,7 +120,7 @@ class Daemon {
     logger_.write_log(
         LogLevel::kInfo,
         fmt::format("parareald {} started: address={} api_url={} blob_count={} models={}",
-                    PARAREAL_VERSION, node_config.address, node_config.api_url,
+                    kReleaseVersion, node_config.address, node_config.api_url,
                     stored_state.blob_digests.size(), fmt::join(node_config.models, ",")));
     return {};
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "common/version.h"
 #include "daemon/daemon.h"
 #include "daemon/join.h"
 #include "daemon/process_settings.h"
@@ -136,7 +137,7 @@ int run_command(int argument_count, char** arguments) {
     return serve_worker_requests(arguments[2], arguments[3]);
 
   CLI::App app(kDescription, "parareald");
-  app.set_version_flag("--version", "parareald " PARAREAL_VERSION);
+  app.set_version_flag("--version", fmt::format("parareald {}", kReleaseVersion));
   std::string config_path;
   CLI::Option* config =
       app.add_option("--config", config_path, "As written by `parareal cluster init`")

@@ -40,7 +40,7 @@ constexpr std::array<std::string_view, 3> kPriorityNames{"normal", "low", "urgen
 constexpr std::array<std::string_view, 2> kCostModeNames{"spin", "sleep"};
 
 constexpr size_t kMaxNameSizeBytes = 200;
-// The state_description of a run that release 906f353 stored lists its model's files.
+// The state_description of a run that release 0.4.0 stored lists its model's files.
 constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
 constexpr size_t kMaxParameterCount = 4096;
 constexpr size_t kMaxInputCount = 32;

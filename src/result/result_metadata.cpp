@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "common/version.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 
@@ -65,7 +66,7 @@ void write_provenance(ArrayFile& file, const ResultDescription& description) {
       kGlobalAttributes,
       {{"Conventions", "CF-1.9"},
        {"title", description.is_partial ? "PARTIAL RESULT: " + title : title},
-       {"source", fmt::format("parareal {}, model {} version {}", PARAREAL_VERSION,
+       {"source", fmt::format("parareal {}, model {} version {}", kReleaseVersion,
                               problem.model().name(), problem.model().version())},
        {"result_status", description.is_partial ? "partial" : "complete"},
        {"unverified", description.unverified_label},

@@ -14,7 +14,7 @@ from upgrade.stored_cluster import (
 
 @pytest.fixture
 def stored_cluster(tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.3.0.tar.xz", tmp_path)
     with start_stored_cluster(tmp_path) as cluster:
         yield cluster
 
@@ -28,7 +28,7 @@ def find_run_id(cluster, name):
 
 @known_issue("promise-5")
 def test_old_continuation_is_resubmitted_without_its_predecessor(stored_cluster, tmp_path):
-    """8fb0f03 did not store which run a continuation follows."""
+    """0.3.0 did not store which run a continuation follows."""
     job_path = tmp_path / "jobs/continued-complete.toml"
     stored_cluster.run("delete", tomllib.loads(job_path.read_text())["continue_from"])
     process = stored_cluster.run("submit", job_path, "--request-id", job_path.stem, exit_code=None)

@@ -110,7 +110,7 @@ MONTHLY, DAILY, INSTANTS = (
     {"convention": name} for name in ("monthly-means", "daily-means", "instants")
 )
 START, END = {"time_stamp": "start"}, {"time_stamp": "end"}
-# The keys that state what release 906f353 inferred.
+# The keys that state what release 0.4.0 inferred.
 ADVISED_KEYS = {
     "monthly first days": MONTHLY,
     "monthly means on first days": MONTHLY,

@@ -1,10 +1,11 @@
 """The packages, unpacked outside the checkout."""
 
+import re
 import shutil
 import subprocess
 
 import pytest
-from support.harness import BUILD_DIRECTORY, TIMEOUT_S
+from support.harness import BUILD_DIRECTORY, REPOSITORY, TIMEOUT_S
 from support.isolation import NAMESPACE_ERROR, UNISOLATED_ENVIRONMENT
 
 
@@ -59,6 +60,18 @@ def test_package_runs_example_jobs(package_directory, tmp_path, unpack):
     script = "import parareal; print(parareal.__file__)"
     process = run_command("/usr/bin/python3", "-c", script, cwd=tmp_path, env=environment)
     assert process.stdout.startswith(str(prefix))
+
+
+def test_package_programs_and_python_client_have_the_changelog_version(package_directory, tmp_path):
+    prefix = unpack_debian_package(package_directory, tmp_path)
+    changelog = (REPOSITORY / "CHANGELOG.md").read_text()
+    version = re.search(r"^## (\S+)", changelog, re.MULTILINE)[1]
+    assert (package_directory / f"parareal_{version}_amd64.deb").exists()
+    for name in ("parareal", "parareald"):
+        assert run_command(prefix / "bin" / name, "--version").stdout == f"{name} {version}\n"
+    script = "import parareal; print(parareal.__version__)"
+    environment = {"PYTHONPATH": prefix / "lib/python3/dist-packages"}
+    assert run_command("/usr/bin/python3", "-c", script, env=environment).stdout.strip() == version
 
 
 def test_daemon_needs_only_glibc(package_directory, tmp_path):

@@ -81,7 +81,7 @@ def test_every_adds_no_record_at_a_join(cluster, make_job, tmp_path):
 def test_periods_that_earlier_clients_misread_add_a_job_key(
     cluster, make_job, start_date, dt_s, expected_format
 ):
-    """Release 8fb0f03 refuses a stored job with an unknown key."""
+    """Release 0.3.0 refuses a stored job with an unknown key."""
     model = {"grid": [6, 4, 1], "dx_m": 4e5, "dt_s": dt_s, "start_date": start_date}
     output = {"means": "5 months", "sampling": "1 day"}
     run_id = cluster.complete_run(make_job(steps=400, model=model, output=output))

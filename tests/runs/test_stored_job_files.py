@@ -10,7 +10,7 @@ JOB = {"steps": 4, "slices": 1, "tolerance": 0}
 
 
 def test_continuation_inherits_inputs_that_were_regridded_without_a_margin(cluster, tmp_path):
-    """The first run has the cell means that release 8fb0f03 computed from `input.nc`."""
+    """The first run has the cell means that release 0.3.0 computed from `input.nc`."""
     width = 24 + 1 / 64
     dataset = make_dataset(
         [8, 8, 8, 16, 8, 8, 8], lat=[-width / 2, width / 2], lon=16 * np.arange(7.0)

@@ -1,4 +1,4 @@
-"""A run whose initial_state has surplus bytes, as release 8fb0f03 accepted, is readable."""
+"""A run whose initial_state has surplus bytes, as release 0.3.0 accepted, is readable."""
 
 import array
 import hashlib

@@ -16,7 +16,7 @@ from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster, format_toml
 from support.model_builders import compile_library
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
-RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
+RELEASES_WITH_CURRENT_SCHEME = ("0.3.0", "0.4.0")
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range
 # from which `cluster up` allocates.
 NODE_PORTS = [{"port": 7410 + 2 * index, "api_port": 7411 + 2 * index} for index in range(3)]
@@ -50,7 +50,7 @@ def compile_edited_cooling_model(model_directory):
 
 
 def compute_means_digest(cluster, run_id, path):
-    """Covers times and values. The bounds of 156272f omit a continuation's inherited error."""
+    """Covers times and values. The bounds of 0.2.0 omit a continuation's inherited error."""
     cluster.run("fetch", run_id, "--partial", "--unverified", "--series", "means", "--output", path)
     with netCDF4.Dataset(path) as dataset:
         dataset.set_auto_mask(False)

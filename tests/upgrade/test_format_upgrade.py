@@ -26,7 +26,7 @@ def read_version_and_checksum(directory):
         return [database.execute(query).fetchone()[0] for query in queries]
 
 
-@pytest.mark.parametrize("release", ["156272f", "8fb0f03"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
 def test_upgraded_directory_has_a_later_version_and_other_checksums(release, tmp_path):
     """These releases refuse a later version only if no row matches their checksum."""
     extract_archive(RELEASE_DIRECTORY / f"{release}.tar.xz", tmp_path)
@@ -39,8 +39,8 @@ def test_upgraded_directory_has_a_later_version_and_other_checksums(release, tmp
 
 
 def test_directories_of_two_earlier_clusters_do_not_merge(tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
-    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", tmp_path / "other")
+    extract_archive(RELEASE_DIRECTORY / "0.3.0.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.2.0.tar.xz", tmp_path / "other")
     data_directory = tmp_path / "cluster/node-2/data"
     own_directory = shutil.copytree(data_directory, tmp_path / "own")
     with start_stored_cluster(tmp_path) as cluster, cluster.exit_stack:
@@ -57,7 +57,7 @@ def test_directories_of_two_earlier_clusters_do_not_merge(tmp_path):
         cluster.wait_until_connected()
 
 
-@pytest.mark.parametrize("release", ["0dc9f34", "906f353"])
+@pytest.mark.parametrize("release", ["0.1.1", "0.4.0"])
 def test_upgrade_stores_one_cluster_id_although_a_data_directory_is_gone(release, tmp_path):
     extract_archive(RELEASE_DIRECTORY / f"{release}.tar.xz", tmp_path)
     shutil.rmtree(tmp_path / "cluster/node-0/data")
@@ -68,7 +68,7 @@ def test_upgrade_stores_one_cluster_id_although_a_data_directory_is_gone(release
 
 
 def test_nodes_that_were_upgraded_with_different_rosters_agree_on_the_cluster_id(tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path)
     for index in range(3):  # One of them then lacks the lowest disk ID.
         path = tmp_path / f"cluster/node-{index}/data/metadata.sqlite"
         key = f"member/node-{(index + 1) % 3}".encode()
@@ -84,7 +84,7 @@ def test_nodes_that_were_upgraded_with_different_rosters_agree_on_the_cluster_id
 
 def test_node_with_full_disk_is_upgraded(tmp_path):
     for directory in (tmp_path, tmp_path / "stored"):
-        extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", directory)
+        extract_archive(RELEASE_DIRECTORY / "0.3.0.tar.xz", directory)
     with start_stored_cluster(tmp_path) as cluster, cluster.exit_stack:
         faults.mount_small_disks(cluster, 2)
         cluster.kill_node(2)
@@ -104,8 +104,8 @@ def test_node_with_full_disk_is_upgraded(tmp_path):
 @pytest.mark.parametrize("key_prefix", ["run/", "record/"])
 @pytest.mark.parametrize("flipped_field", [b"\x28\x01", b"\x20\x03"], ids=["deleted", "cancelled"])
 def test_flipped_outcome_bit_of_format_1_does_not_spread(tmp_path, key_prefix, flipped_field):
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
-    run_id = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"][0]["status"][
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path)
+    run_id = json.loads((RELEASE_DIRECTORY / "0.1.1.json").read_text())["runs"][0]["status"][
         "run_id"
     ]
     key = (key_prefix + run_id).encode()
@@ -137,8 +137,8 @@ def flip_row_bit(
 
 
 def test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer(tmp_path: Path) -> None:
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
-    status = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"][0]["status"]
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path)
+    status = json.loads((RELEASE_DIRECTORY / "0.1.1.json").read_text())["runs"][0]["status"]
     run_id, name = status["run_id"], status["name"]
     flip_row_bit(tmp_path, 2, f"record/{run_id}", lambda row: 8 * row.index(name.encode()))
     # Byte 20 is part of the start state's digest, and byte 19 of a summary is its version.
@@ -162,7 +162,7 @@ def test_bit_of_format_1_that_contradicts_no_other_row_changes_no_answer(tmp_pat
 def read_ended_runs(cluster: Cluster, node_index: int) -> dict[str, object] | None:
     """Returns the job and the certificates of each run, or None while one is unavailable."""
     runs: dict[str, object] = {}
-    for entry in json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"]:
+    for entry in json.loads((RELEASE_DIRECTORY / "0.1.1.json").read_text())["runs"]:
         if entry.get("status", {}).get("state") not in ("complete", "cancelled"):
             continue
         path = f"/v1/runs/{entry['status']['run_id']}"
@@ -179,10 +179,10 @@ def read_ended_runs(cluster: Cluster, node_index: int) -> dict[str, object] | No
 
 
 def test_random_bits_of_one_disk_of_format_1_change_no_answer(tmp_path: Path) -> None:
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path / "intact")
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path / "intact")
     with start_stored_cluster(tmp_path / "intact") as cluster:
         expected_runs = wait_until(lambda: read_ended_runs(cluster, 0))
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path)
     path = tmp_path / "cluster/node-0/data/metadata.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
         keys = database.execute("SELECT key FROM metadata WHERE length(value) > 0").fetchall()

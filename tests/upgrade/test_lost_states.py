@@ -8,7 +8,7 @@ from support.harness import compute_digests
 
 
 def test_lost_output_is_recomputed_but_lost_slice_is_not_replayed(tmp_path):
-    runs = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"]
+    runs = json.loads((RELEASE_DIRECTORY / "0.1.1.json").read_text())["runs"]
     run = next(run for run in runs if run["status"]["name"] == "real-input-complete")
     run_id = run["status"]["run_id"]
 
@@ -18,7 +18,7 @@ def test_lost_output_is_recomputed_but_lost_slice_is_not_replayed(tmp_path):
         for path in paths:
             path.unlink()
 
-    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.1.1.tar.xz", tmp_path)
     delete_blob(run["slice_sha256s"][-1])
     with start_stored_cluster(tmp_path) as cluster:
         cluster.run("fetch", run_id, "--raw", tmp_path / "raw", "--output", tmp_path / "run.nc")

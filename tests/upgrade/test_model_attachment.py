@@ -1,4 +1,4 @@
-"""Plug-in runs that 906f353 stored without their models."""
+"""Plug-in runs that 0.4.0 stored without their models."""
 
 import json
 import shutil
@@ -9,14 +9,14 @@ from support.harness import compute_digests, write_job
 
 RUNS = {
     run["status"]["name"]: run
-    for run in json.loads((RELEASE_DIRECTORY / "906f353.json").read_text())["runs"]
+    for run in json.loads((RELEASE_DIRECTORY / "0.4.0.json").read_text())["runs"]
 }
 
 
 @pytest.fixture
 def source(tmp_path):
     """Extracts the archive, and returns its models, which no node or client then finds by name."""
-    extract_archive(RELEASE_DIRECTORY / "906f353.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.4.0.tar.xz", tmp_path)
     return (tmp_path / "models").rename(tmp_path / "source")
 
 

@@ -10,14 +10,14 @@ from support.harness import write_job
 
 STATUSES = {
     run["status"]["name"]: run["status"]
-    for run in json.loads((RELEASE_DIRECTORY / "156272f.json").read_text())["runs"]
+    for run in json.loads((RELEASE_DIRECTORY / "0.2.0.json").read_text())["runs"]
 }
 
 
 @pytest.fixture(scope="module")
 def stored_cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("upgrade")
-    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", directory)
+    extract_archive(RELEASE_DIRECTORY / "0.2.0.tar.xz", directory)
     with start_stored_cluster(directory) as cluster:
         yield cluster
 

@@ -1,4 +1,4 @@
-"""Runs of plug-ins that 8fb0f03 stored, without a fingerprint or a description of their state."""
+"""Runs of plug-ins that 0.3.0 stored, without a fingerprint or a description of their state."""
 
 import json
 
@@ -13,7 +13,7 @@ from support.harness import REPOSITORY, compute_digests
 
 RUN_IDS = {
     run["status"]["name"]: run["status"]["run_id"]
-    for run in json.loads((RELEASE_DIRECTORY / "8fb0f03.json").read_text())["runs"]
+    for run in json.loads((RELEASE_DIRECTORY / "0.3.0.json").read_text())["runs"]
 }
 CONTINUATION = {"steps": 576, "slices": 4, "tolerance": 0, "model": {}}
 
@@ -24,7 +24,7 @@ def make_source(name):
 
 @pytest.fixture
 def stored_cluster(tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.3.0.tar.xz", tmp_path)
     with start_stored_cluster(tmp_path) as cluster:
         yield cluster
 

@@ -1,4 +1,4 @@
-"""What a run of 8fb0f03 did not store is never assumed, and what it stored stays fetchable."""
+"""What a run of 0.3.0 did not store is never assumed, and what it stored stays fetchable."""
 
 import json
 
@@ -29,9 +29,9 @@ def find_run_id(cluster, name):
 
 
 def test_edited_plugin_neither_labels_nor_continues_a_run(make_job, tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "0.3.0.tar.xz", tmp_path)
     compile_edited_cooling_model(tmp_path / "models")
-    runs = json.loads((RELEASE_DIRECTORY / "8fb0f03.json").read_text())["runs"]
+    runs = json.loads((RELEASE_DIRECTORY / "0.3.0.json").read_text())["runs"]
     (run,) = (run for run in runs if run["status"]["name"] == "plugin-complete")
     run_id = run["status"]["run_id"]
     with start_stored_cluster(tmp_path) as cluster:

@@ -42,7 +42,7 @@ def expect_version_failure(cluster, run):
 
 
 def expect_inherited_error(cluster, run):
-    """The status of a continuation in 156272f has only the run's own bound."""
+    """The status of a continuation in 0.2.0 has only the run's own bound."""
     status = cluster.read_json("status", run["status"]["run_id"])
     if "predecessor_run_id" not in status:
         return
@@ -70,7 +70,7 @@ def upgrade(request, tmp_path_factory):
         for run in upgrade.runs:
             if not is_resumable and run["status"]["name"].endswith("-unfinished"):
                 expect_version_failure(cluster, run)
-            if request.param.stem == "156272f":
+            if request.param.stem == "0.2.0":
                 expect_inherited_error(cluster, run)
         yield upgrade
 

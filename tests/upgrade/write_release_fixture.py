@@ -354,7 +354,7 @@ def describe_run(cluster, run):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("version", help="the release's version or commit")
+    parser.add_argument("version", help="the release's version, such as 0.4.0")
     version = parser.parse_args().version
     archive_path = RELEASE_DIRECTORY / f"{version}.tar.xz"
     with tempfile.TemporaryDirectory() as stored, tempfile.TemporaryDirectory() as resumed:

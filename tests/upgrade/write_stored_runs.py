@@ -1,6 +1,6 @@
-"""Writes stored_runs.tar.xz: runs of 8fb0f03 that later releases would store differently or refuse.
+"""Writes stored_runs.tar.xz: runs of 0.3.0 that later releases would store differently or refuse.
 
-Usage: PARAREAL_BUILD_DIRECTORY=BUILD_OF_8fb0f03 PYTHONPATH=tests python3 write_stored_runs.py
+Usage: PARAREAL_BUILD_DIRECTORY=RELEASE_BUILD PYTHONPATH=tests python3 write_stored_runs.py
 """
 
 import array

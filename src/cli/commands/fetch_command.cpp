@@ -26,7 +26,7 @@ struct FetchCommand {
     chain_options.add_options(command);
     read_options.add_options(command);
     command.add_flag("--unverified", read_options.allows_unverified,
-                     "For --output: accept a plug-in's run from before format 4");
+                     "For --output: accept a plug-in's run from before release 0.4.0");
     connection.add_options(command);
   }
 

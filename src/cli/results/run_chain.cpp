@@ -159,7 +159,7 @@ std::string format_unverified_label(std::span<const SavedResult> results) {
   for (const SavedResult& result : results) {
     if (!has_unverifiable_model(result.get_job().job)) continue;
     return fmt::format(
-        "run {} predates format 4, so its times and coordinates cannot be checked against the "
+        "run {} predates release 0.4.0, so its times and coordinates cannot be checked against the "
         "given "
         "model, and any means may have been summed in that model's floating-point mode",
         result.get_run().get_id());

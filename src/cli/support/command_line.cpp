@@ -10,6 +10,7 @@
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/temporary_paths.h"
+#include "common/version.h"
 
 namespace parareal::cli {
 namespace {
@@ -139,7 +140,7 @@ template Command& Command::add_number(Text, std::optional<double>&, int64_t, int
 int run_command_line(int argument_count, char** arguments,
                      const std::function<void(Command&)>& add_commands) {
   CLI::App app("Certified parallel-in-time runs on a cluster", "parareal");
-  app.set_version_flag("--version", "parareal " PARAREAL_VERSION);
+  app.set_version_flag("--version", fmt::format("parareal {}", kReleaseVersion));
   app.require_subcommand(1);
   app.footer(
       "Exit codes: 0 success, 1 the run or a check failed or the run was cancelled,\n"

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/limits.h"
+#include "common/version.h"
 #include "netcdf/file/dataset.h"
 
 namespace parareal::netcdf {
@@ -47,7 +48,7 @@ Error refuse_changed_file(std::string_view part, std::string_view attribute_name
 Result<void> write_restart(const Restart& restart, OutputFile& file) {
   file.set_text_attributes(kGlobalAttributes,
                            {{"Conventions", "CF-1.9"},
-                            {"source", "parareal " PARAREAL_VERSION},
+                            {"source", fmt::format("parareal {}", kReleaseVersion)},
                             {kFormatAttribute, kFormatVersion},
                             {"run_id", restart.run_id},
                             {"job", restart.job_json},

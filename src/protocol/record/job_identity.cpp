@@ -79,7 +79,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   return copy.SerializeAsString();
 }
 
-// Release 156272f sampled daily by default, and inherited neither [output] nor the open edges.
+// Release 0.2.0 sampled daily by default, and inherited neither [output] nor the open edges.
 // Where `job` leaves these to a default, the stored run's value stands for it.
 pb::Job apply_stored_defaults(pb::Job job, const pb::Job& stored_job) {
   const pb::Problem& stored = stored_job.problem();
@@ -116,7 +116,7 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
     return is_equal_once_raised(submission.predecessor_error_bound());
   if (stored_job.predecessor_run_id().empty() || stored_job.awaits_predecessor())
     return bound == stored_bound;
-  // A continuation that release 156272f stored reports no bound once its predecessor is gone.
+  // A continuation that release 0.2.0 stored reports no bound once its predecessor is gone.
   return bound <= stored_bound || !stored_job.has_inherited_error_bound();
 }
 
@@ -124,7 +124,7 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
 bool has_valid_placeholder(const pb::Job& job, const pb::Job& stored_job) {
   const bool was_queued = stored_job.awaits_predecessor() || stored_job.has_replaced_state_digest();
   if (!was_queued && stored_job.has_other_initial_state()) return false;
-  // Release 8fb0f03 accepted any placeholder, and did not keep it when the run started.
+  // Release 0.3.0 accepted any placeholder, and did not keep it when the run started.
   if (!was_queued && !stored_job.has_state_description()) return true;
   const std::string digest = get_initial_state_digest(job.problem());
   return !job.has_other_initial_state() || digest == stored_job.replaced_state_digest() ||
@@ -142,7 +142,7 @@ bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
   }
   if (job.awaits_predecessor()) return has_same_id && has_valid_placeholder(job, stored_job);
   if (stored_job.awaits_predecessor()) return has_same_id && !job.has_other_initial_state();
-  // Release 0dc9f34 stored no predecessor.
+  // Release 0.1.1 stored no predecessor.
   return has_same_id ||
          (stored_job.predecessor_run_id().empty() && !stored_job.has_inherited_error_bound());
 }
@@ -186,7 +186,7 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
                                    submission.defaulted_parameter_keys().end());
   std::set<std::string> omitted_keys;
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
-    // A default that release 8fb0f03 stored, and that the job lacks, is listed with its value.
+    // A default that release 0.3.0 stored, and that the job lacks, is listed with its value.
     if (added_keys.contains(format_assignment(parameter)) &&
         !stored_job.state_description().has_fingerprint() &&
         !has_own_bundle(stored_job.problem())) {

@@ -30,10 +30,10 @@ bool may_have_default_sampling(const pb::OutputRequest& request);
 Result<void> complete_output_plan(const std::vector<ModelField>& fields, double step_duration_s,
                                   pb::Problem& problem);
 
-// The intervals of a complete problem that count from the year 0, as in release 8fb0f03, and for
+// The intervals of a complete problem that count from the year 0, as in release 0.3.0, and for
 // which that has affected a record up to its last step. Each is a result of format_interval.
 std::vector<std::string> list_year_zero_intervals(const pb::Problem& problem);
-// Gives a complete problem the samples of release 8fb0f03. Refuses earlier.year_zero_intervals.
+// Gives a complete problem the samples of release 0.3.0. Refuses earlier.year_zero_intervals.
 Result<void> inherit_period_rules(const pb::StateDescription& earlier, pb::Problem& problem);
 
 // The means in time order, then the snapshots. Empty for a problem without an output plan.

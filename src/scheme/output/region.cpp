@@ -255,7 +255,7 @@ Result<SelectedRegion> select_region(std::vector<ModelField> fields, const Regio
 
 Result<SelectedRegion> select_planned_region(const std::vector<ModelField>& fields,
                                              const pb::Problem& problem) {
-  // Release 8fb0f03 identified a longitude only by its standard name.
+  // Release 0.3.0 identified a longitude only by its standard name.
   for (const bool uses_units : {true, false}) {
     Result<SelectedRegion> region =
         crop_fields(fields, problem.output_request().region(), "output.region.", uses_units);

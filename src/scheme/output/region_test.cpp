@@ -19,7 +19,7 @@ TEST(PlannedRegionTest, FollowsTheStoredBoxes) {
   EXPECT_EQ(select_planned_region(fields, problem)->fields[1].values,
             (std::vector<double>{-90, 0, 90}));
 
-  boxes[0].set_begin_indexes(0, 0);  // As release 8fb0f03 stored it.
+  boxes[0].set_begin_indexes(0, 0);  // As release 0.3.0 stored it.
   boxes[0].set_extents(0, 2);
   EXPECT_EQ(select_planned_region(fields, problem)->fields[1].values, (std::vector<double>{0, 90}));
 

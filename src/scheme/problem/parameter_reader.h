@@ -44,7 +44,7 @@ class ParameterReader {
   // The given values and the defaults, sorted by key. A reader of this list returns the same
   // values, so an absent key is left out unless all of its getters had one valid default.
   ParameterList get_values_in_effect() const;
-  // The first valid default of each key that is left out, which release 8fb0f03 stored. Each is a
+  // The first valid default of each key that is left out, which release 0.3.0 stored. Each is a
   // result of format_assignment.
   std::vector<std::string> list_omitted_defaults() const;
 
