@@ -56,6 +56,7 @@ module parareal_model
     integer(c_int32_t) :: accuracy_level_count = 0
     integer(c_int32_t) :: slots_per_solve = 0
     integer(c_int32_t) :: permits_daily_sampling = 0
+    real(c_double) :: coarse_time_factor = 0
   end type
 
   ! Indexes count from 0, so a tile is state(:, begin(2) + 1:end(2), begin(1) + 1:end(1), :).

@@ -149,6 +149,10 @@ typedef struct PararealModelInfo {
   /* Nonzero if no forcing varies within a day. The means of a job without output.sampling then
    * take one sample a day instead of one per step. */
   int32_t permits_daily_sampling;
+  /* Since version 4. The CPU time of a coarse solve over that of as many fine steps as its `*work`;
+   * 0 means 1. It enters the limit on the work ratio of a model that can be split, and so the
+   * choice of its method. It must not depend on the machine. */
+  double coarse_time_factor;
 } PararealModelInfo;
 
 /* Several fields with the role STATE divide the state into consecutive variables, in the order of

@@ -106,7 +106,8 @@ enum CallIndex : size_t {
 
 // The kReturn of a successful kCreate. Each coarse solver appends the integers reduced_value_count
 // and can_split_coarse_solver, the number relative_cost, and its name. The numbers begin with
-// minimum_value, maximum_value and step_duration_s. Column costs are in the transfer buffer.
+// minimum_value, maximum_value, step_duration_s and coarse_time_factor. Column costs are in the
+// transfer buffer.
 enum ModelInfoIndex : size_t {
   kValueCount = 1,
   kCoarseSolverCount,

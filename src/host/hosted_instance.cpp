@@ -194,6 +194,7 @@ bool HostedInstance::decode_model_info() {
   info_.minimum_value = reply_.get_number(0);
   info_.maximum_value = reply_.get_number(1);
   info_.step_duration_s = reply_.get_number(2);
+  info_.coarse_time_factor = reply_.get_number(3);
   info_.coarse_solver_count = reply_.get_int32(kCoarseSolverCount);
   info_.middle_solver_index = reply_.get_int32(kMiddleSolverIndex);
   info_.relaxation_solver_index = reply_.get_int32(kRelaxationSolverIndex);
@@ -211,7 +212,7 @@ bool HostedInstance::decode_model_info() {
   solver_names_.resize(PARAREAL_MAX_COARSE_SOLVER_COUNT);
   for (int index = 0; index < PARAREAL_MAX_COARSE_SOLVER_COUNT; ++index) {
     const size_t integer_index = kModelInfoIntegerCount + 2 * index;
-    info_.coarse_solvers[index] = {solver_names_[index].c_str(), reply_.get_number(3 + index),
+    info_.coarse_solvers[index] = {solver_names_[index].c_str(), reply_.get_number(4 + index),
                                    reply_.get_integer(integer_index)};
     tiling.can_split_coarse_solver[index] = reply_.get_int32(integer_index + 1);
   }

@@ -485,7 +485,8 @@ class Instance:
         model, value_count = self._model, self._layout.value_count
         minimum, maximum = getattr(model, "value_range", (0, 0))
         costs = [model.coarse_relative_cost] if hasattr(model, "advance_coarse") else []
-        numbers = map(float, [minimum, maximum, getattr(model, "step_duration_s", 0), *costs])
+        options = [getattr(model, name, 0) for name in ("step_duration_s", "coarse_time_factor")]
+        numbers = map(float, [minimum, maximum, *options, *costs])
         is_daily = bool(getattr(model, "permits_daily_sampling", False))
         integers = [0, value_count, len(costs), 0, 0, 0, 0, is_daily]
         if self._domain is not None:

@@ -161,13 +161,14 @@ Message encode_model_info(const PararealModelInfo& info, const ServiceLink& link
                          count_values(tiling.shape) == info.value_count;
   const int64_t cost_count = has_costs ? tiling.shape[1] * tiling.shape[2] : 0;
   copy_to_service(tiling.column_costs, cost_count, link);
-  Message message{MessageKind::kReturn,
-                  {0, info.value_count, info.coarse_solver_count, info.middle_solver_index,
-                   info.relaxation_solver_index, info.accuracy_level_count, info.slots_per_solve,
-                   info.permits_daily_sampling, tiling.shape[0], tiling.shape[1], tiling.shape[2],
-                   tiling.shape[3], tiling.min_tile_size[0], tiling.min_tile_size[1],
-                   tiling.alignment[0], tiling.alignment[1], cost_count},
-                  {info.minimum_value, info.maximum_value, info.step_duration_s}};
+  Message message{
+      MessageKind::kReturn,
+      {0, info.value_count, info.coarse_solver_count, info.middle_solver_index,
+       info.relaxation_solver_index, info.accuracy_level_count, info.slots_per_solve,
+       info.permits_daily_sampling, tiling.shape[0], tiling.shape[1], tiling.shape[2],
+       tiling.shape[3], tiling.min_tile_size[0], tiling.min_tile_size[1], tiling.alignment[0],
+       tiling.alignment[1], cost_count},
+      {info.minimum_value, info.maximum_value, info.step_duration_s, info.coarse_time_factor}};
   const int solver_count = std::min(info.coarse_solver_count, PARAREAL_MAX_COARSE_SOLVER_COUNT);
   for (int index = 0; index < solver_count; ++index) {
     const PararealCoarseSolver& solver = info.coarse_solvers[index];

@@ -369,6 +369,12 @@ Result<void> ModelInstance::validate_info() const {
                       "advance_coarse and estimate_coarse",
                       model_.name, info_.accuracy_level_count, PARAREAL_MAX_ACCURACY_LEVEL_COUNT);
   }
+  constexpr double kMaxCoarseTimeFactor = 1000;
+  if (!(info_.coarse_time_factor >= 0 && info_.coarse_time_factor <= kMaxCoarseTimeFactor)) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has coarse_time_factor={}; expected 0 to {}", model_.name,
+                      info_.coarse_time_factor, kMaxCoarseTimeFactor);
+  }
   const int64_t max_reduced_count =
       model_.restrict_state && model_.prolong_state ? info_.value_count : 0;
   for (const auto& solver : std::span(info_.coarse_solvers, info_.coarse_solver_count)) {
