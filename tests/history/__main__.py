@@ -8,6 +8,7 @@ import json
 import signal
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .checker import compute_references, find_violations, summarize_history
@@ -18,6 +19,7 @@ from .local_operator import Operator
 from .local_run import record_local_history
 from .operations import HistoryWriter, Operation, read_history
 from .recorder import RecorderOptions, record_history
+from .small_disk import enter_mount_namespace
 from .workload import DEFAULT_LARGEST_GRID, Workload
 
 _PRINTED_VIOLATIONS_PER_CHECK = 3
@@ -67,6 +69,9 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="add compute nodes, a store and their faults; see the docs",
     )
+    local.add_argument("--bucket", action="store_true", help="deliver a night to an S3 server")
+    local.add_argument("--full-disks", action="store_true", help="also fill disks; needs root")
+    local.add_argument("--clock-steps", action="store_true", help="also step the wall clocks")
     local.add_argument("--compute-nodes", type=int, default=6, help="of a night's fleet")
     local.add_argument("--max-started-runs", type=int, help="the other runs are queued")
     local.add_argument("--survivors", type=int, help="nodes to recover from; by default half")
@@ -116,6 +121,16 @@ def record_configured_cluster(arguments: argparse.Namespace) -> None:
 
 
 def run_local_load_phase(arguments: argparse.Namespace, operator: Operator) -> None:
+    injectors = [operator.inject_full_disks] * arguments.full_disks
+    injectors += [operator.inject_clock_steps] * arguments.clock_steps
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(inject, arguments.duration_s) for inject in injectors]
+        inject_main_faults(arguments, operator)
+    for future in futures:
+        future.result()
+
+
+def inject_main_faults(arguments: argparse.Namespace, operator: Operator) -> None:
     if arguments.procedures:
         survivor_count = arguments.survivors or (arguments.nodes - 1) // 2
         operator.run_procedures(arguments.duration_s, survivor_count)
@@ -149,6 +164,8 @@ def main() -> int:
         return 0
     inventories = []
     if arguments.command == "local":
+        if arguments.full_disks:
+            enter_mount_namespace()
         record_local_history(
             make_recorder_options(arguments),
             arguments.history,
@@ -158,6 +175,8 @@ def main() -> int:
                 arguments.heartbeat_interval_ms,
                 arguments.compute_nodes,
                 arguments.max_started_runs,
+                arguments.bucket,
+                arguments.full_disks,
             ),
             functools.partial(run_local_load_phase, arguments),
         )

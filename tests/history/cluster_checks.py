@@ -11,6 +11,7 @@ from .timeline import ABSENT, OUTCOMES, RunTimeline, is_settled, is_successful
 Timelines = dict[str, RunTimeline]
 
 REQUIRED_COPY_COUNT = 2
+_UPLOAD_LIFETIME_S = 600
 
 
 def count_copies(fields: JsonObject) -> collections.Counter[str]:
@@ -126,10 +127,13 @@ def check_deleted_blobs(operations: list[Operation], runs: Timelines) -> Iterato
         for digests in operation.request["digests_by_disk"]
         for digest in digests
     }
-    # A continuation keeps its initial state.
+    end_s = max(operation.end_s for operation in operations)
+    # A continuation keeps its initial state. After a refusal, its node keeps that as an upload.
     for each in (operation for operation in operations if operation.kind == "continue"):
         job = each.request["job"]
-        if each.result in (Result.OK, Result.INDETERMINATE) and job["predecessor_run_id"] in runs:
+        is_kept = each.result in (Result.OK, Result.INDETERMINATE)
+        is_kept |= end_s < each.end_s + _UPLOAD_LIFETIME_S
+        if is_kept and job["predecessor_run_id"] in runs:
             slices = runs[job["predecessor_run_id"]].get_reported_slices(math.inf)
             stored_digests.discard(slices.get(job["predecessor_slice"], {}).get("sha256"))
     # Runs with equal model parameters can share blobs.

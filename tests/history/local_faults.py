@@ -30,6 +30,10 @@ class FaultInjector:
         self._history = history
         self._heartbeat_interval_s = heartbeat_interval_s
 
+    def list_intact_nodes(self) -> list[LocalNode]:
+        """Returns the nodes whose data no fault damages."""
+        return self._nodes[_DISK_FAULT_NODE_COUNT:]
+
     def inject_faults(self, duration_s: float, cuts_networks: bool = False) -> None:
         """Returns with all nodes running. Halfway through, it kills all of them at once."""
         disk_faults = [
@@ -43,7 +47,7 @@ class FaultInjector:
         outages = [self._kill_node, self._pause_node] + [self._cut_network] * cuts_networks
         sequences = [
             self._draw_faults(disk_faults, self._nodes[:_DISK_FAULT_NODE_COUNT]),
-            self._draw_faults(outages, self._nodes[_DISK_FAULT_NODE_COUNT:]),
+            self._draw_faults(outages, self.list_intact_nodes()),
         ]
         self._run_sequences(sequences, duration_s / 2)
         self._history.append_note("fault", action="kill_cluster")

@@ -16,7 +16,7 @@ from .local_cluster import LocalCluster, LocalNode
 from .local_faults import FaultInjector
 from .operations import HistoryWriter, JsonObject, Operation, Result, read_clock
 from .recorder import RecorderOptions, retry_until
-from .store import unlink_store
+from .small_disk import limit_free_space
 from .timeline import is_successful
 from .workload import SECONDS_PER_DAY
 
@@ -25,6 +25,9 @@ _MAX_STORE_PHASE_S = 10
 _QUEUEING_DURATION_S = 0.2
 _CLOCK_STEP_S = 30 * SECONDS_PER_DAY
 _CLOCK_STEP_INTERVAL_S = 1.0
+_MAX_FULL_DISK_PHASE_S = 6
+# None; less than a node keeps for its metadata; enough for small states only.
+_FREE_SPACES_BYTES = (0, 0, 20 << 20, 70 << 20)
 # For the survivors to store the last messages of a lost majority.
 _DELIVERY_DURATION_S = 1.0
 
@@ -70,10 +73,30 @@ class Operator:
     def _inject_store_outages(self, deadline_s: float) -> None:
         while (remaining_s := deadline_s - read_clock()) > 0:
             self._history.append_note("fault", action="store_outage")
-            with unlink_store(self._cluster.directory):
+            with self._cluster.store.interrupt_access():
                 time.sleep(min(remaining_s, self._generator.uniform(1, _MAX_STORE_PHASE_S)))
             remaining_s = max(0, deadline_s - read_clock())
             time.sleep(min(remaining_s, self._generator.uniform(1, _MAX_STORE_PHASE_S)))
+
+    def inject_clock_steps(self, duration_s: float) -> None:
+        deadline_s = read_clock() + duration_s
+        while read_clock() < deadline_s:
+            self._step_clocks()
+
+    def inject_full_disks(self, duration_s: float) -> None:
+        """Fills one or two disks at a time, of the nodes whose disks have no other faults."""
+        deadline_s = read_clock() + duration_s
+        nodes = self.create_fault_injector().list_intact_nodes()
+        while read_clock() < deadline_s:
+            time.sleep(self._generator.uniform(0, _MAX_FULL_DISK_PHASE_S))
+            with contextlib.ExitStack() as stack:
+                for node in self._generator.sample(nodes, self._generator.choice((1, 2))):
+                    free_bytes = self._generator.choice(_FREE_SPACES_BYTES)
+                    self._history.append_note(
+                        "fault", action="fill_disk", node=node.name, free_bytes=free_bytes
+                    )
+                    stack.enter_context(limit_free_space(node.data_directory.parent, free_bytes))
+                time.sleep(self._generator.uniform(0, _MAX_FULL_DISK_PHASE_S))
 
     def run_procedures(self, duration_s: float, survivor_count: int) -> None:
         """Repeats the reversible procedures for duration_s, removes a node, and recovers."""

@@ -12,7 +12,7 @@ from .local_cluster import ClusterOptions, LocalNode, open_local_cluster
 from .local_operator import Operator
 from .operations import HistoryWriter, Operation, read_clock, read_history
 from .recorder import RecorderOptions, record_history
-from .store import StoreClient
+from .store import DirectoryStore, Store, StoreClient
 from .thinning_checks import check_thinned_disks
 from .timeline import build_timelines
 
@@ -30,7 +30,8 @@ def record_local_history(
     directory.mkdir()
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
-        open_local_cluster(options.executable, directory, cluster_options) as cluster,
+        _open_store(directory / "store", cluster_options.has_bucket) as store,
+        open_local_cluster(options.executable, directory, cluster_options, store) as cluster,
         contextlib.closing(
             ComputeFleet(
                 cluster,
@@ -46,10 +47,18 @@ def record_local_history(
             options,
             history,
             lambda session: run_load_phase(Operator(cluster, session, history, options, fleet)),
-            StoreClient(directory, history),
+            StoreClient(store, history),
             fleet.kill_all_nodes,
         )
         history.append(_wait_for_disks(history_path, cluster.nodes, options.recovery_timeout_s))
+
+
+def _open_store(directory: Path, is_bucket: bool) -> contextlib.AbstractContextManager[Store]:
+    if not is_bucket:
+        return contextlib.nullcontext(DirectoryStore(directory))
+    from .bucket import open_bucket_store  # Needs more than the standard library.
+
+    return open_bucket_store(directory)
 
 
 def _wait_for_disks(history_path: Path, nodes: list[LocalNode], timeout_s: float) -> Operation:

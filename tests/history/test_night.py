@@ -152,6 +152,14 @@ def overtake_queued_run(history: Falsifier) -> None:
         history.repeat_last("status", state="queued", accepted_count=0)
 
 
+def return_to_queue_after_release(history: Falsifier) -> None:
+    status = history.repeat_last("status").response
+    for kind in ("hold", "release"):
+        history.append_operation(kind, {"run_id": history.run.run_id}, **status)
+    for state in ("running", "queued"):
+        history.repeat_last("status", state=state)
+
+
 def change_command_output(history: Falsifier) -> None:
     digests = find_last(history, "command_fetch").response["file_digests"]
     digests[next(iter(digests))] = WRONG_DIGEST
@@ -197,6 +205,7 @@ FALSIFICATIONS: dict[Callable[[Falsifier], None], str] = {
     damage_data_set: "check_data_sets",
     delete_needed_data_set: "check_data_sets",
     forget_update: "check_control_changes",
+    return_to_queue_after_release: "check_queued_state",
     retry_twice: "check_retries",
     overtake_queued_run: "check_queue_order",
     change_command_output: "check_command_runs",
