@@ -4,7 +4,9 @@ import contextlib
 import fcntl
 import hashlib
 import json
+import os
 import re
+import signal
 import socket
 import sys
 import tarfile
@@ -12,6 +14,7 @@ import tempfile
 from pathlib import Path
 
 import netCDF4
+from interruptions import interrupt_upgrade
 from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster, format_toml
 from support.model_builders import compile_library
 
@@ -71,6 +74,9 @@ def start_stored_cluster(directory, *options):
             for port in ports.values():
                 socket.create_server(("127.0.0.1", port)).close()  # Raises if the port is in use.
         cluster = Cluster(directory / "cluster", install_models(directory / "models"))
+        if seed := os.environ.get("PARAREAL_UPGRADE_KILL_SEED"):
+            exit_codes = interrupt_upgrade(cluster.directory, cluster.environment, int(seed))
+            assert set(exit_codes) == {-signal.SIGKILL}
         try:
             cluster.start_nodes(*options)
             yield cluster
