@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import parareal
 import pytest
+from support.faults import wait_until_caught_up
 from support.harness import open_cluster, wait_until
 from support.run_records import SHORT_JOB, restart_with_keys
 from support.scenarios import SLEEPING_JOB, kill_nodes, submit_to_node
@@ -120,3 +121,32 @@ def test_queued_runs_survive_a_power_cut_and_complete_without_a_paused_node(star
     wait_until(lambda: count_states(cluster) == {"cancelled": 2, "complete": 20}, timeout_s=180)
     cluster.signal_node(4, signal.SIGCONT)
     cluster.run("verify", run_ids[-1], "--serial")
+
+
+@pytest.mark.parametrize("paused_count", [0, 2])
+def test_concurrent_submissions_to_one_node_fill_the_limit_exactly(start_cluster, paused_count):
+    max_active_count, early_count = 16, 8
+    cluster = start_cluster(5)
+    restart_with_keys(cluster, max_started_runs=STARTED_LIMIT, max_active_runs=max_active_count)
+    wait_until_caught_up(cluster)
+    run_ids = [submit_to_node(cluster, 4, LONG_JOB, f"early-{n}") for n in range(early_count)]
+    for index in range(paused_count):
+        cluster.signal_node(index, signal.SIGSTOP)
+
+    def post_until_answered(request_id):
+        def post_job():
+            status = cluster.post_job(LONG_JOB, request_id, node_index=4).status
+            return status != 503 and status
+
+        return wait_until(post_job)
+
+    with ThreadPoolExecutor(32) as executor:
+        statuses = list(executor.map(post_until_answered, [f"late-{n}" for n in range(32)]))
+    assert set(statuses) == {200, 429}
+    # A submission in progress may count twice, so a refusal can leave room.
+    while statuses[-1] != 429 or len(statuses) == 32:
+        statuses.append(post_until_answered(f"last-{len(statuses)}"))
+    assert early_count + statuses.count(200) == max_active_count
+    assert post_until_answered("early-0") == 200
+    cluster.make_client(4).run("cancel", run_ids[0])
+    wait_until(lambda: post_until_answered("next") == 200)

@@ -167,6 +167,11 @@ def assign_failure_domains(cluster, domains):
     for index, domain in enumerate(domains):
         cluster.configure_node(index, failure_domain=domain)
     cluster.start_nodes()
+    wait_until_caught_up(cluster)
+
+
+def wait_until_caught_up(cluster):
+    """Waits until every node has caught up with the runs since its last start."""
 
     def has_caught_up(index):
         return "caught up with the runs" in cluster.read_log(index).rpartition(" started: ")[2]

@@ -86,6 +86,18 @@ TEST(QueueTest, SecondOwnerGetsItsShareAtOnce) {
   EXPECT_EQ(count_runs(scenario, "running", "a"), kStartedLimit);
 }
 
+TEST(QueueTest, RunsThatPassStartedOnesStopAtTwiceTheLimit) {
+  Scenario scenario(make_options(1h));
+  int started_count = 0;
+  for (int index = 0; index < 4 * kStartedLimit; ++index)
+    submit_runs(scenario, 2, fmt::format("owner-{}", index));
+  scenario.get_loop().run_for(20s);
+  for (int index = 0; index < 4 * kStartedLimit; ++index)
+    started_count += count_runs(scenario, "running", fmt::format("owner-{}", index));
+  EXPECT_GT(started_count, kStartedLimit);
+  EXPECT_LE(started_count, 2 * kStartedLimit);
+}
+
 TEST(QueueTest, UrgentRunSolvesWithinTenSecondsWhicheverNodeHasFailed) {
   for (int node_index = 0; node_index < 5; ++node_index) {
     Scenario scenario(make_options(1h));
