@@ -124,7 +124,7 @@ void FaultInjector::resend_old_messages() {
   for (const NetworkMessage& message : old_messages_) {
     if (!random_.draw_boolean(0.3)) continue;
     schedule(random_.draw_skewed_duration(4s, 6),
-             [this, message] { cluster_.get_network().deliver_message(message); });
+             [this, message] { cluster_.get_network().replay_message(message); });
   }
 }
 

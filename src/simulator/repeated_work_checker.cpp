@@ -71,7 +71,7 @@ void RepeatedWorkChecker::check_task_start(const TaskStart& start) {
   if (slice_index == 0 || slice_index >= std::ssize(saved_times) ||
       context_.checker.may_be_lost(start.run_id) ||
       context_.checker.get_runs().at(start.run_id).may_be_deleted ||
-      is_recent(network_faulty_at_)) {
+      is_recent(network_faulty_at_) || is_recent(context_.network.get_replay_time())) {
     return;
   }
   const Instant informed_time =

@@ -7,6 +7,19 @@
 #include "protocol/slices/slice.h"
 
 namespace parareal::simulator {
+namespace {
+
+// Whether `image` lacks the pin of `key`, or has one that expires before `pin`.
+bool expires_earlier(const DiskImage& image, const std::string& key, const pb::StoredPin& pin) {
+  pb::StoredPin restored;
+  if (!image.metadata.contains(key) || !restored.ParseFromString(image.metadata.at(key)))
+    return true;
+  return restored.expiry_saved_count() != 0 &&
+         (pin.expiry_saved_count() == 0 ||
+          restored.expiry_saved_count() < pin.expiry_saved_count());
+}
+
+}  // namespace
 
 StoredState SimulatedDisk::get_stored_state() const {
   StoredState state{.metadata = image_.metadata, .blob_digests = {}};
@@ -124,9 +137,8 @@ void SimulatedDisk::restore_image(DiskImage image) {
   // A copy whose pin is lost, or expires again, is garbage to its node, even if the file survives.
   for (const auto& [key, value] : image_.metadata) {
     pb::StoredPin pin;
-    if (key.starts_with(kPinKeyPrefix) &&
-        (!image.metadata.contains(key) || image.metadata.at(key) != value) &&
-        pin.ParseFromString(value) && has_durable_blob(pin.digest())) {
+    if (key.starts_with(kPinKeyPrefix) && pin.ParseFromString(value) &&
+        has_durable_blob(pin.digest()) && expires_earlier(image, key, pin)) {
       ++destroyed_copy_counts_[pin.digest()];
     }
   }

@@ -52,6 +52,11 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
   loop_.schedule(draw_delay(random) + fault_delay, std::move(deliver));
 }
 
+void SimulatedNetwork::replay_message(NetworkMessage message) {
+  replayed_at_ = loop_.get_time();
+  deliver_message(std::move(message));
+}
+
 void SimulatedNetwork::deliver_message(NetworkMessage message) {
   if (filter_ && is_relay_request(message.bytes)) return;
   if (filter_ && !filter_(message)) return;

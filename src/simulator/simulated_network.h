@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "protocol/core/timing.h"
 #include "simulator/event_loop.h"
 
 namespace parareal::simulator {
@@ -72,6 +73,9 @@ class SimulatedNetwork {
                      std::function<bool()> is_sender_alive);
   // Delivers `message` now, unless its direction is blocked.
   void deliver_message(NetworkMessage message);
+  // Delivers an old message again, which is a fault.
+  void replay_message(NetworkMessage message);
+  Instant get_replay_time() const { return replayed_at_; }
 
   // Whether bulk data passes directly in both directions.
   bool are_linked(int first_index, int second_index) const;
@@ -126,6 +130,7 @@ class SimulatedNetwork {
   std::function<void(const NetworkMessage&)> observer_;
   std::function<bool(const NetworkMessage&)> filter_;
   NetworkStatistics statistics_;
+  Instant replayed_at_ = kDistantPast;
   // Routine probes do not change the history of a scenario whose links are good.
   Random bulk_probe_random_ = loop_.get_random();
 };

@@ -22,6 +22,27 @@ TEST(FullDiskTest, IdleNodesWithoutSpaceAdmitNoRunUntilTheyHaveSpaceAgain) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(FullDiskTest, DISABLED_NodeWithSpaceAgainSolvesNoSliceThatAnotherHasSaved) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 200, .slice_count = 20, .tolerance = 0},
+                     .solve_duration = 1500ms});
+  int owner_index = -1;
+  int solve_count = 0;
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+    if (start.task.kind() != pb::TASK_KIND_FINE || start.task.slice_index() != 2) return;
+    if (++solve_count == 1) owner_index = start.node_index;
+  });
+  scenario.submit_job();
+  while (owner_index < 0) scenario.get_loop().run_for(100ms);
+  scenario.get_node(owner_index).get_disk().set_full(true);
+  scenario.get_loop().run_for(6s);
+  ASSERT_GT(scenario.get_status().accepted_count(), 2);
+  const int saved_solve_count = solve_count;
+  scenario.get_node(owner_index).get_disk().set_full(false);
+  scenario.wait_until_complete();
+  EXPECT_EQ(solve_count, saved_solve_count);
+}
+
 TEST(FullDiskTest, JobWithInputsIsRefusedWithTheNamesOfAFullMajority) {
   Scenario scenario({.has_input = true});
   for (const int index : {2, 3, 4}) scenario.get_node(index).get_disk().set_full(true);
