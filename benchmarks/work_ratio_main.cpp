@@ -118,9 +118,9 @@ void write_tasks(const std::string& path, const InProcessRun& run, const Replay&
 }
 
 Result<Json> measure_job(const Options& options, cli::LoadedJob& job) {
-  if (!has_proved_model(job.get_problem())) {
-    return make_error(ErrorCode::kInvalidArgument, "model.name={}; expected ocean-heat",
-                      job.get_problem().model().name());
+  if (has_command_model(job.get_problem())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job has model.command; expected a model with time parallelism");
   }
   apply_scheme_options(options, *job.job.mutable_problem());
   const auto model = cli::create_model(job);
@@ -192,7 +192,7 @@ void add_options(CLI::App& app, Options& options) {
 
 int main(int argc, char** argv) {
   parareal::Options options;
-  CLI::App app("Measures the work ratio of ocean-heat cases");
+  CLI::App app("Measures the work ratio of ocean-heat cases or job files");
   parareal::add_options(app, options);
   CLI11_PARSE(app, argc, argv);
   auto jobs = parareal::load_jobs(options);

@@ -1457,7 +1457,7 @@ components:
       type: object
       required: [method, solvers, reason]
       properties:
-        method: { enum: [sequential, single-sweep, multilevel, windowed, reduced-chain, textbook] }
+        method: { enum: [sequential, single-sweep, multilevel, windowed, reduced-chain, textbook, secant] }
         segment_count: { type: integer, description: The time intervals that are solved concurrently. }
         solvers:
           description: The names of the solvers with which the run starts.

@@ -24,6 +24,7 @@ open ones.
 | [latency-schedule](latency-schedule.md) | How does one run finish soonest? |
 | [serial-fallback](serial-fallback.md) | When does a job run serially instead? |
 | [segments](segments.md) | How do fewer jumps shorten the chain, and what does a model that cannot be split get? |
+| [secant-method](secant-method.md) | How does a costly coarse solver leave the critical path? |
 | [scheme-choice](scheme-choice.md) | Which method does each job get, and how does the single sweep adapt? |
 | [fine-kernel](fine-kernel.md) | How close is the fine step to its roofline? |
 

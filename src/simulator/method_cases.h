@@ -16,12 +16,13 @@ struct MethodCase {
   int segment_slice_count = 1;
 };
 
-inline constexpr std::array<MethodCase, 6> kMethodCases{{{Method::kSequential},
+inline constexpr std::array<MethodCase, 7> kMethodCases{{{Method::kSequential},
                                                          {Method::kSingleSweep, 4},
                                                          {Method::kWindowed},
                                                          {Method::kMultilevel, 4},
                                                          {Method::kTextbook, 2},
-                                                         {Method::kReducedChain}}};
+                                                         {Method::kReducedChain},
+                                                         {Method::kSecant, 2}}};
 
 inline TestProblemOptions make_problem_options(const MethodCase& method_case, int slice_count) {
   const Method method = method_case.method;

@@ -7,8 +7,9 @@
 namespace parareal::simulator {
 namespace {
 
-constexpr int kCatalogSize = 132;
+constexpr int kCatalogSize = 144;
 constexpr int kFirstSegmentedIndex = 96;
+constexpr int kFirstSecantIndex = 132;
 constexpr int64_t kStepsPerSlice = 100;
 
 TestProblemOptions draw_problem_options(Random& random) {
@@ -66,6 +67,25 @@ TestProblemOptions draw_segmented_problem_options(Random& random, bool is_single
     options.scheme_options.push_back(make_text_parameter("middle_solver", "small-step"));
   }
   return options;
+}
+
+// Enough segments for a sweep to use the map that it has fitted.
+TestProblemOptions draw_secant_problem_options(Random& random) {
+  TestProblemOptions options = draw_problem_options(random);
+  options.slice_count = static_cast<int>(random.draw_integer(10, 14));
+  options.step_count = options.slice_count * kStepsPerSlice;
+  options.scheme_options = {
+      make_text_parameter("method", "secant"),
+      make_number_parameter("segment_slices", static_cast<double>(random.draw_integer(1, 2))),
+      make_number_parameter("max_pairs", static_cast<double>(random.draw_integer(2, 4))),
+      make_number_parameter("map_relative_error", 0.1)};
+  return options;
+}
+
+TestProblemOptions draw_catalog_entry(Random& random, size_t index) {
+  if (index < kFirstSegmentedIndex) return draw_problem_options(random);
+  return index < kFirstSecantIndex ? draw_segmented_problem_options(random, index % 4 < 2)
+                                   : draw_secant_problem_options(random);
 }
 
 // The cluster and the in-process executor share the slice's code, so only the serial solve can
@@ -164,10 +184,7 @@ const ProblemCatalog& get_problem_catalog() {
     ProblemCatalog catalog;
     Random random(1);
     while (catalog.problems.size() < kCatalogSize) {
-      TestProblemOptions options =
-          catalog.problems.size() < kFirstSegmentedIndex
-              ? draw_problem_options(random)
-              : draw_segmented_problem_options(random, catalog.problems.size() % 4 < 2);
+      TestProblemOptions options = draw_catalog_entry(random, catalog.problems.size());
       options.has_output = catalog.problems.size() % 3 == 0;
       const int max_tile_count = catalog.problems.size() % 2 == 0 ? 0 : 8;
       catalog.problems.push_back(

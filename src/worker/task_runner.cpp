@@ -31,7 +31,7 @@ TaskFailure classify_error(const Error& error) {
 
 bool has_full_state_output(const pb::Task& task) {
   return task.kind() == pb::TASK_KIND_COARSE || task.kind() == pb::TASK_KIND_CORRECTION ||
-         task.kind() == pb::TASK_KIND_LIFT;
+         task.kind() == pb::TASK_KIND_LIFT || task.kind() == pb::TASK_KIND_SECANT_STEP;
 }
 
 // Blocks.

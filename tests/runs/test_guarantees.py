@@ -16,6 +16,7 @@ GRID = [16, 12, 6]
     [
         {"method": "multilevel"},
         {"method": "reduced-chain"},
+        {"method": "secant", "segment_slices": 2},
         {"method": "single-sweep", "max_work_ratio": 3, "window": 6},
     ],
     ids=lambda scheme: scheme["method"],

@@ -28,7 +28,7 @@ bool is_resident(const pb::Job& job) {
 bool has_split_chain(const pb::Job& job) {
   const pb::SchemeParameters& scheme = job.problem().scheme();
   const int solver_index = scheme.coarse_solver_index();
-  return !scheme.has_latency() &&
+  return !scheme.has_latency() && !scheme.has_secant() &&
          get_max_split_count(job, solver_index < 0 ? pb::TASK_KIND_FINE : pb::TASK_KIND_COARSE,
                              solver_index) > 1;
 }

@@ -14,6 +14,8 @@ constexpr int64_t kSavedStateCountPerSlice = 4;
 // Two copies of a checkpoint, which grows with the sweeps: see journal/checkpoints.md.
 constexpr int64_t kLatencyCheckpointStateCount = 64;
 constexpr int64_t kIteratedCheckpointStateCount = 8;
+// What the maps of two or three sweeps add to them: see journal/secant-method.md.
+constexpr int64_t kSecantMapStateCount = 18;
 constexpr int64_t kDiagnosticsCopyCount = 2;
 constexpr int64_t kKeptCopyCount = 2;
 // What a run that is thinned early has not released yet: its latest slices, and what short slices
@@ -41,6 +43,8 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
              get_segment_count(problem) == problem.slice_count()) {
     state_count += kIteratedCheckpointStateCount * count_iterated_slices(problem);
   }
+  if (problem.scheme().has_secant())
+    state_count += kSecantMapStateCount * count_iterated_slices(problem);
   int64_t diagnostics_count = kDiagnosticsCopyCount;
   if (!problem.scheme().has_single_sweep() && get_segment_count(problem) < problem.slice_count()) {
     state_count += kIteratedSegmentStateCountPerSlice * count_iterated_slices(problem);

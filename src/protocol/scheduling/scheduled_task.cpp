@@ -35,11 +35,15 @@ double estimate_critical_work(const ScheduledTask& task) {
   const pb::Problem& problem = task.job->problem();
   const int slice_index = task.task.slice_index();
   const Segment segment = get_segment(problem, slice_index);
+  // Most segments of the secant method have no coarse solve on the chain.
+  const double chain_ratio = problem.scheme().has_secant()
+                                 ? problem.scheme().predicted_chain_ratio()
+                                 : task.get_chain_cost_ratio();
   return (task.task.kind() == pb::TASK_KIND_FINE ? 0 : kNonFineOffset * problem.slice_count()) +
          (segment.end_index - slice_index - 1) +
          (segment.end_index - segment.begin_index - 1) *
              estimate_later_sweep_count(problem.scheme(), task.earlier_solve_count) +
-         (problem.slice_count() - segment.end_index + 1) * task.get_chain_cost_ratio();
+         (problem.slice_count() - segment.end_index + 1) * chain_ratio;
 }
 
 }  // namespace

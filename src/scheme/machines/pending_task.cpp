@@ -38,8 +38,9 @@ const pb::Blob* PendingTask::get_output(int output_index) const {
   return &result_->outputs(output_index);
 }
 
-double PendingTask::get_scalar() const {
-  return result_ && result_->scalars_size() > 0 ? result_->scalars(0) : std::nan("");
+double PendingTask::get_scalar(int scalar_index) const {
+  return result_ && result_->scalars_size() > scalar_index ? result_->scalars(scalar_index)
+                                                           : std::nan("");
 }
 
 std::string PendingTask::get_failure() const { return result_ ? result_->failure() : ""; }

@@ -45,7 +45,7 @@ class PendingTask {
   // Null while the task is pending and for a failed value.
   const pb::Blob* get_output(int output_index = 0) const;
   // NaN, which fails every test, while the task is pending and for a failed value.
-  double get_scalar() const;
+  double get_scalar(int scalar_index = 0) const;
   // Empty unless the result is a failed value.
   std::string get_failure() const;
   // Empty unless the task is a probe that has contradicted the growth bound.

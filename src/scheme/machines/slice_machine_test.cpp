@@ -145,7 +145,8 @@ Value generate_element(std::vector<Value> values) {
 }
 
 std::vector<pb::ModelParameter> generate_scheme_options(bool can_use_middle_solver) {
-  const auto method = generate_element<std::string>({"windowed", "multilevel", "single-sweep"});
+  const auto method =
+      generate_element<std::string>({"windowed", "multilevel", "single-sweep", "secant"});
   std::vector<pb::ModelParameter> options = {
       make_text_parameter("method", method),
       make_number_parameter("segment_slices", generate_element<int>({1, 2, 3, 8})),
@@ -154,6 +155,8 @@ std::vector<pb::ModelParameter> generate_scheme_options(bool can_use_middle_solv
           ? make_number_parameter("max_work_ratio", 100)
           : make_text_parameter("coarse_solver",
                                 generate_element<std::string>({"large-step", "paired"}))};
+  if (method == "secant")
+    options.push_back(make_number_parameter("max_pairs", generate_element<int>({1, 2, 12})));
   if (method == "multilevel" && can_use_middle_solver) {
     options.push_back(make_text_parameter("middle_solver",
                                           generate_element<std::string>({"fine", "small-step"})));
@@ -306,7 +309,7 @@ TEST_P(SliceMachineTest, IteratesThatContradictDeclaredBoundFailRun) {
 
 // At this tolerance every slice has one fine solve, so no two iterates are ever compared.
 TEST_P(SliceMachineTest, FalseBoundFailsRunBeforeAnySliceIsAccepted) {
-  for (const char* method : {"single-sweep", "multilevel", "windowed", "textbook"}) {
+  for (const char* method : {"single-sweep", "multilevel", "windowed", "textbook", "secant"}) {
     // The true growth is 1.001 in a step and 1.1 in a slice.
     for (const double lipschitz_bound : {1.0, 1.09}) {
       pb::Problem problem =

@@ -4,18 +4,13 @@
 #include <ranges>
 #include <utility>
 
-#include "scheme/certificate/certificate.h"
+#include "scheme/machines/reuse.h"
 #include "scheme/machines/window.h"
 #include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
 
-// A reuse within the budget must leave this fraction of the tolerance for the slices that follow.
-// The first reuse after corrections pays for their accumulated change, so it must be worth many
-// slices. Later ones only need a margin for the jumps of the corrected slices.
-constexpr double kFirstReuseReserve = 0.1;
-constexpr double kLaterReuseReserve = 0.01;
 // The chain may exceed max_chain_cost by this share of a serial solve, plus this many fine solves
 // for the short steps after the initial state.
 constexpr double kMaxExcessCostShare = 0.01;
@@ -76,10 +71,11 @@ bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext&
   } else if (!previous_visit_) {
     const std::optional<double> jump = measure_jump(*state, context);
     if (!jump) return false;
-    if (visit_.fine_index && can_reuse(message, *jump)) {
+    if (visit_.fine_index && can_reuse(get_problem(), get_slice_index(), message, *jump)) {
       if (!wait_for_iterate(*get_iterate(), context)) return false;
       if (get_iterate()->get_output() != nullptr) {
-        outgoing.set_error_bound(project_error_bound(message, *jump));
+        outgoing.set_error_bound(
+            project_error_bound(get_problem(), get_slice_index(), message, *jump));
         return send_reused_output(outgoing, context);
       }
     }
@@ -164,23 +160,6 @@ std::optional<int> WindowedSlice::find_sequential_end(const pb::WindowHistory& h
 
 bool WindowedSlice::poll_background_tasks(TaskContext& context) {
   return !visit_.middle || visit_.middle->poll(context);
-}
-
-bool WindowedSlice::can_reuse(const pb::SliceMessage& message, double jump) const {
-  const pb::Problem& problem = get_problem();
-  if (jump <= problem.scheme().reuse_distance()) return true;
-  if (!problem.scheme().reuses_within_budget()) return false;
-  const double remaining_fraction =
-      static_cast<double>(problem.slice_count() - 1 - get_slice_index()) / problem.slice_count();
-  const double reserve =
-      std::min(remaining_fraction, message.is_reused() ? kLaterReuseReserve : kFirstReuseReserve);
-  return project_error_bound(message, jump) + reserve * problem.tolerance() <=
-         get_budget(problem, get_slice_index());
-}
-
-double WindowedSlice::project_error_bound(const pb::SliceMessage& message, double jump) const {
-  return compute_error_bound(get_growth_bound(get_problem(), get_slice_index()),
-                             message.error_bound(), jump);
 }
 
 void WindowedSlice::start_visit(const pb::Blob* start_state, bool has_fine_solve,

@@ -49,9 +49,6 @@ class WindowedSlice : public CertifiedSlice {
   // Starts the visit of a segment's first slice, unless it must first wait for a distance.
   bool start_segment_visit(const pb::SliceMessage& message, double jump,
                            const pb::SliceMessage& outgoing, TaskContext& context);
-  // Whether F(U) may stand for the state in `message`, which lies `jump` from U.
-  bool can_reuse(const pb::SliceMessage& message, double jump) const;
-  double project_error_bound(const pb::SliceMessage& message, double jump) const;
   bool send_reused_output(pb::SliceMessage outgoing, TaskContext& context);
   // Makes `start_state`, which is null for a failed value, the current visit.
   void start_visit(const pb::Blob* start_state, bool has_fine_solve, bool needs_coarse_solve,

@@ -6,6 +6,7 @@
 
 #include "common/resident_pages.h"
 #include "scheme/model/growth_probe.h"
+#include "scheme/model/secant_map.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
@@ -67,6 +68,12 @@ class TaskExecution {
         return compute_reduced_defect();
       case pb::TASK_KIND_LIFT:
         return lift_reduced_state();
+      case pb::TASK_KIND_SKETCH:
+        return sketch_change();
+      case pb::TASK_KIND_SECANT_STEP:
+        return apply_secant_map();
+      case pb::TASK_KIND_SECANT_FIT:
+        return fit_secant_pair();
       case pb::TASK_KIND_PROBE:
         return run_probe();
       case pb::TASK_KIND_SAMPLE:
@@ -165,6 +172,41 @@ class TaskExecution {
     RETURN_IF_ERROR(state);
     if (has_estimate) combine_states(*state, inputs_[1], std::plus<>());
     return add_estimate(*std::move(state), "the lifted state");
+  }
+
+  Result<void> sketch_change() {
+    RETURN_IF_ERROR(check_secant_inputs({get_value_count(), get_value_count()}));
+    add_work(2 * kAlgebraPassWork);
+    State sketch = compute_sketch(problem_, inputs_[0], inputs_[1]);
+    RETURN_IF_ERROR(check_finite(sketch, "the sketch"));
+    output_.result.add_scalars(compute_weighted_distance(problem_, inputs_[0], inputs_[1]));
+    output_.result.add_scalars(
+        SecantProjection(problem_, sketch, inputs_.subspan(2)).get_residual_norm());
+    output_.arrays.push_back(std::move(sketch));
+    return {};
+  }
+
+  Result<void> apply_secant_map() {
+    RETURN_IF_ERROR(check_secant_inputs({get_sketch_length(get_value_count()), get_value_count()}));
+    add_work(kAlgebraPassWork * static_cast<double>(inputs_.size() - 2));
+    State state = copy_to_vector(inputs_[1]);
+    SecantProjection(problem_, inputs_[0], inputs_.subspan(2)).add_response(state, 1);
+    return add_estimate(std::move(state), "the predicted state");
+  }
+
+  Result<void> fit_secant_pair() {
+    RETURN_IF_ERROR(check_secant_inputs(
+        {get_sketch_length(get_value_count()), get_value_count(), get_value_count()}));
+    add_work(kAlgebraPassWork * static_cast<double>(inputs_.size()));
+    const SecantProjection projection(problem_, inputs_[0], inputs_.subspan(3));
+    State error(get_value_count());
+    add_difference(error, inputs_[1], inputs_[2]);
+    projection.add_response(error, -1);
+    RETURN_IF_ERROR(check_finite(error, "the error of the secant map"));
+    const SecantFit fit = projection.fit_pair(error);
+    output_.result.add_scalars(fit.error_factor);
+    if (fit.pair.empty()) return {};
+    return add_output(fit.pair, "the secant pair");
   }
 
   Result<void> run_probe() {
@@ -266,6 +308,16 @@ class TaskExecution {
         ErrorCode::kInvalidArgument,
         "the {} inputs of task kind={} do not fit the reduced state of solver_index={}",
         inputs_.size(), static_cast<int>(task_.kind()), task_.solver_index());
+  }
+
+  // The inputs have the lengths `leading_lengths`, and any further ones are pairs.
+  Result<void> check_secant_inputs(std::initializer_list<size_t> leading_lengths) const {
+    std::vector<size_t> lengths(leading_lengths);
+    lengths.resize(std::max(lengths.size(), inputs_.size()), get_pair_length(get_value_count()));
+    if (std::ranges::equal(inputs_, lengths, {}, &std::span<const double>::size)) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} inputs of task kind={} do not fit a state of {} values",
+                      inputs_.size(), static_cast<int>(task_.kind()), get_value_count());
   }
 
   Result<void> check_solver_index() const {

@@ -7,8 +7,16 @@
 
 namespace parareal {
 
-enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain, kTextbook };
-inline constexpr int kMethodCount = 6;
+enum class Method {
+  kSequential,
+  kSingleSweep,
+  kMultilevel,
+  kWindowed,
+  kReducedChain,
+  kTextbook,
+  kSecant
+};
+inline constexpr int kMethodCount = 7;
 
 // The value of the job key scheme.method.
 std::string get_method_name(Method method);

@@ -30,6 +30,11 @@ constexpr double kMaxMiddleSolveCost = 2;
 // The level whose predicted defect fits uses a fifth of the tolerance in the median job, so that
 // prediction may exceed a segment's share of the tolerance by this factor.
 constexpr double kMiddleDefectMargin = 2;
+// The secant method keeps about four times as many states on a link, so it competes only with a
+// chain of at least this cost. It needs this many segments to use a map more often than it fits
+// one.
+constexpr double kMinSecantChainCost = 0.1;
+constexpr int kMinSecantSegmentCount = 16;
 // A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
 // coarse solver, which computes less between its exchanges.
 constexpr double kFineHalfEfficiencySlotCount = 155;
@@ -116,6 +121,7 @@ class MethodChooser {
     }
     if (info.coarse_solver_count == 0) return candidates;
     if (is_latency()) candidates.push_back(make_scheme(Method::kReducedChain));
+    if (is_secant_candidate()) candidates.push_back(make_scheme(Method::kSecant));
     const std::vector<int> solver_indexes = list_chain_solvers();
     const int max_slice_count = get_default_segment_slice_count(problem_);
     const bool has_long_segments = max_slice_count >= 4;
@@ -151,6 +157,13 @@ class MethodChooser {
     options.push_back(
         make_text_parameter("middle_solver", scheme->solver_names(levels[*index].solver_index())));
     candidates.push_back(make_scheme(Method::kMultilevel, options));
+  }
+
+  // Where no map fits, the secant method takes the time of its solver's chain, so it does not
+  // compete with the chains of other solvers.
+  bool is_secant_candidate() const {
+    return list_chain_solvers().size() == 1 && problem_.slice_count() >= kMinSecantSegmentCount &&
+           model_.get_info().coarse_solvers[0].relative_cost > kMinSecantChainCost;
   }
 
   bool has_accurate_solver() const {

@@ -7,6 +7,7 @@
 #include "scheme/oracles/test_model.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/method.h"
+#include "scheme/selection/problem_completion.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal {
@@ -89,6 +90,27 @@ TEST(MethodChoiceTest, TwoSlicesAreTooFewForTwoFineSolvesEach) {
   EXPECT_THAT(get_problem_warnings(make_test_problem({.slice_count = 2})),
               ElementsAre(HasSubstr("slices=2")));
   EXPECT_EQ(get_method(make_test_problem({.slice_count = 4})), Method::kWindowed);
+}
+
+TEST(MethodChoiceTest, CostlyCoarseSolverSelectsSecantMethod) {
+  PararealModel model = get_test_model();
+  model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
+    const int32_t status = get_test_model().create(config, info, instance);
+    info->coarse_solvers[0].relative_cost = config->get_number(config, "cost", 0, 0, 1);
+    return status;
+  };
+  const auto choose_method = [&](double cost, int slice_count) {
+    pb::Problem problem =
+        make_incomplete_test_problem({.step_count = int64_t{400} * slice_count,
+                                      .slice_count = slice_count,
+                                      .model_parameters = {make_number_parameter("cost", cost)}});
+    EXPECT_TRUE(complete_problem(**ModelInstance::create(model, problem, {}), problem));
+    return get_method(problem);
+  };
+  EXPECT_EQ(choose_method(0.5, 512), Method::kSecant);
+  EXPECT_EQ(choose_method(0.2, 32), Method::kSecant);
+  EXPECT_EQ(choose_method(0.05, 512), Method::kMultilevel);
+  EXPECT_EQ(choose_method(0.2, 8), Method::kWindowed);
 }
 
 TEST(MethodChoiceTest, SchemeTableSelectsEachMethod) {

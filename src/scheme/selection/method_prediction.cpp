@@ -19,6 +19,8 @@ constexpr double kPeakDefectFactor = 8;
 constexpr double kDefaultCorrectionCount = 1;
 constexpr double kUsedBudgetShare = 0.85;
 constexpr double kRelaxationsPerCycle = 12;
+// The segments that solve G in one sweep of the secant method (journal/secant-method.md).
+constexpr double kSecantSolveCount = 7;
 
 // Within 0.09 of log2(ratio), and at least 0. The bits of std::log2 depend on the CPU.
 double count_bits(double ratio) {
@@ -96,6 +98,18 @@ MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemePa
               (parallel_cost - 1) * get_max_segment_slice_count(scheme) / problem.slice_count()};
 }
 
+MethodPrediction predict_secant(const pb::Problem& problem, const pb::SchemeParameters& scheme,
+                                const SolverEstimate& solver) {
+  const double segment_count = count_scheme_segments(problem, scheme);
+  const double sweep_count =
+      1 + count_corrections(problem.tolerance() / segment_count, solver, kDefaultCorrectionCount);
+  const double chain_ratio =
+      solver.relative_cost * std::min(kSecantSolveCount / segment_count, 1.0);
+  // The first sweep has G(U) from the guess, and a later one solves it too.
+  return {sweep_count + solver.relative_cost + (2 * sweep_count - 1) * chain_ratio, chain_ratio,
+          chain_ratio + sweep_count / segment_count};
+}
+
 MethodPrediction predict_reduced_chain(const pb::Problem& problem,
                                        const pb::LatencyParameters& latency,
                                        std::span<const SolverEstimate> estimates) {
@@ -115,6 +129,8 @@ MethodPrediction predict_method(const pb::Problem& problem, const pb::SchemePara
   if (scheme.coarse_solver_index() < 0) return {};
   if (scheme.has_single_sweep()) return predict_single_sweep(problem, scheme);
   if (scheme.has_latency()) return predict_reduced_chain(problem, scheme.latency(), estimates);
+  if (scheme.has_secant())
+    return predict_secant(problem, scheme, estimates[scheme.coarse_solver_index()]);
   return predict_windowed(problem, scheme, estimates);
 }
 

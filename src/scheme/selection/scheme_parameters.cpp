@@ -46,7 +46,7 @@ Defaults get_method_defaults(Method method, int segment_count) {
   if (method == Method::kReducedChain) return get_latency_defaults(segment_count);
   if (method == Method::kTextbook)
     return {.initial_window = kMaxSliceCount, .max_window = kMaxSliceCount, .upfront_budget = 0};
-  return method == Method::kMultilevel ? get_multilevel_defaults(segment_count) : Defaults();
+  return method == Method::kWindowed ? Defaults() : get_multilevel_defaults(segment_count);
 }
 
 Method read_method(const PararealModelInfo& info, pb::Schedule schedule, ParameterReader& reader) {
@@ -106,20 +106,41 @@ void read_middle_solver(const PararealModelInfo& info, int segment_slice_count,
   if (index != fine_index) scheme.set_first_visit_solver_index(index);
 }
 
-void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem& problem,
-                               Method method, ParameterReader& reader,
-                               pb::SchemeParameters& scheme) {
-  const int segment_slice_count = read_segment_slice_count(problem, reader, 1);
-  if (method == Method::kMultilevel) read_middle_solver(info, segment_slice_count, reader, scheme);
-  const int segment_count = set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
-  const Defaults defaults = get_method_defaults(method, segment_count);
-  scheme.set_coarse_solver_index(reader.get_choice(
-      "coarse_solver", info.coarse_solver_count > 0 ? 0 : -1, list_solver_names(info)));
+void read_fallback_parameters(const PararealModelInfo& info, ParameterReader& reader,
+                              pb::SchemeParameters& scheme) {
   const int fallback_index =
       reader.get_choice("fallback_solver", scheme.coarse_solver_index(), list_solver_names(info));
   if (fallback_index != scheme.coarse_solver_index())
     scheme.set_fallback_solver_index(fallback_index);
   scheme.set_max_chain_cost(reader.get_number("max_chain_cost", 0, 0, 100));
+}
+
+// journal/secant-method.md has the measurements behind these defaults.
+void read_secant_parameters(double segment_tolerance, ParameterReader& reader,
+                            pb::SecantParameters& parameters) {
+  parameters.set_max_pair_count(static_cast<int>(reader.get_integer("max_pairs", 12, 1, 32)));
+  parameters.set_absolute_error(reader.get_number("map_error_factor", 0.5, 0, 100) *
+                                segment_tolerance);
+  parameters.set_relative_error(reader.get_number("map_relative_error", 1e-3, 0, 1));
+}
+
+void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem& problem,
+                               Method method, ParameterReader& reader,
+                               pb::SchemeParameters& scheme) {
+  const bool is_secant = method == Method::kSecant;
+  const int segment_slice_count = read_segment_slice_count(
+      problem, reader, is_secant ? get_default_segment_slice_count(problem) : 1);
+  if (is_secant) scheme.mutable_secant();
+  if (method == Method::kMultilevel) read_middle_solver(info, segment_slice_count, reader, scheme);
+  const int segment_count = set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
+  const Defaults defaults = get_method_defaults(method, segment_count);
+  scheme.set_coarse_solver_index(reader.get_choice(
+      "coarse_solver", info.coarse_solver_count > 0 ? 0 : -1, list_solver_names(info)));
+  if (is_secant) {
+    read_secant_parameters(problem.tolerance() / segment_count, reader, *scheme.mutable_secant());
+  } else {
+    read_fallback_parameters(info, reader, scheme);
+  }
   scheme.set_initial_window(read_count(reader, "initial_window", defaults.initial_window));
   scheme.set_max_window(read_count(reader, "window", defaults.max_window));
   scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", method != Method::kTextbook));

@@ -32,8 +32,10 @@ int set_segments(const pb::Problem& problem, int max_slice_count, int opening_in
   const bool is_latency = problem.schedule() == pb::SCHEDULE_LATENCY;
   const bool has_tail =
       !scheme.has_single_sweep() && max_slice_count <= get_default_segment_slice_count(problem);
+  // One secant map serves all segments, so they have equal lengths.
+  const bool is_tapered = (is_latency || has_tail) && !scheme.has_secant();
   const int min_slice_count =
-      is_latency || has_tail ? std::max(max_slice_count / kTaperFactor, 1) : max_slice_count;
+      is_tapered ? std::max(max_slice_count / kTaperFactor, 1) : max_slice_count;
   // Each sweep starts when one more segment has accepted, which takes longer than a middle solve.
   const bool has_head = is_latency || scheme.has_first_visit_solver_index();
   const int end_taper_factor = scheme.has_single_sweep() ? kTaperFactor : kUnsplitTaperFactor;

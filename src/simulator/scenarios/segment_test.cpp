@@ -26,7 +26,9 @@ INSTANTIATE_TEST_SUITE_P(
     Methods, SegmentFaultTest,
     testing::Values(SegmentFault{"single-sweep", 10, 15}, SegmentFault{"single-sweep", 10, 14},
                     SegmentFault{"single-sweep", 10, 8}, SegmentFault{"multilevel", 1e-3, 15},
-                    SegmentFault{"multilevel", 1e-3, 14}, SegmentFault{"multilevel", 1e-3, 8}));
+                    SegmentFault{"multilevel", 1e-3, 14}, SegmentFault{"multilevel", 1e-3, 8},
+                    SegmentFault{"secant", 1e-3, 15}, SegmentFault{"secant", 1e-3, 14},
+                    SegmentFault{"secant", 1e-3, 8}));
 
 TEST_P(SegmentFaultTest, NodeLostAtTheEndOfAnUnacceptedSegmentRepeatsAtMostTwoSolves) {
   const SegmentFault fault = GetParam();
