@@ -156,6 +156,13 @@ void Slice::advance() {
   const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
   if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
   if (is_progress_unknown()) return run_->confirm_progress(advance_call_);
+  const std::string& owner_name = run_->get_owner_name(slice_index_);
+  const bool is_owner = owner_name == context_.runtime.get_name();
+  // A former owner does not follow the run's progress closely.
+  if (!std::exchange(was_owner_, is_owner) && is_owner && has_been_owner_) {
+    may_be_saved_elsewhere_ = true;
+    lookup_.expire_answer();
+  }
   if (may_be_saved_elsewhere_ && !is_saved() && !lookup_.poll_answer()) return;
   may_be_saved_elsewhere_ = false;
   is_missing_from_record_ = is_prompted() && lookup_.poll_answer() &&
@@ -170,8 +177,6 @@ void Slice::advance() {
     computation_->add_source(name);
   }
 
-  const std::string& owner_name = run_->get_owner_name(slice_index_);
-  const bool is_owner = owner_name == context_.runtime.get_name();
   if (is_owner || owner_name.empty() || computation_->has_tasks()) {
     owned_at_ = context_.runtime.get_time();
   }

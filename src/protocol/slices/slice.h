@@ -102,6 +102,7 @@ class Slice {
   std::map<std::pair<Digest, std::string>, Instant> blob_request_times_;
   bool must_prepare_model_ = true;
   bool has_been_owner_ = false;
+  bool was_owner_ = false;  // In the latest advance.
   // When the slice last belonged here or had a task here.
   Instant owned_at_;
   // On a compute node: the latest time at which the slice can have left a former owner.
