@@ -2,12 +2,14 @@
 
 import contextlib
 import http.client
+import os
 import re
 import threading
 import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import Iterator
+from pathlib import Path
 
 from parareal._config import read_config
 
@@ -42,6 +44,14 @@ def read_counters(cluster: Cluster) -> list[Counters]:
         }
 
     return map_in_parallel(read_node_counters, cluster.nodes, METRICS_THREAD_COUNT)
+
+
+def read_idle_time_s() -> float:
+    """The mean idle time since the host's start of the cores that this process may use."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    tick_count = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)  # With iowait.
+    return tick_count / os.sysconf("SC_CLK_TCK") / len(names)
 
 
 @contextlib.contextmanager

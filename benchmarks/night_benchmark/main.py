@@ -32,7 +32,13 @@ from night_benchmark.cluster import (
     start_compute_nodes,
     start_storage_nodes,
 )
-from night_benchmark.counters import Counters, read_counters, record_counters, sum_counter_increases
+from night_benchmark.counters import (
+    Counters,
+    read_counters,
+    read_idle_time_s,
+    record_counters,
+    sum_counter_increases,
+)
 from night_benchmark.delivery import check_deliveries, time_unattended_night
 from night_benchmark.disturbances import Disturbances, disturb_night
 from night_benchmark.forcing import prepare_forcing
@@ -129,6 +135,7 @@ def measure_night(
     )
     plan = None if options.no_plan else cluster.client.call("plan", *job_paths)[0]
     initial_counters = read_counters(cluster)
+    initial_idle_time_s = read_idle_time_s()
     start_time_s = time.monotonic()
     if cluster.fleet:
         cluster.fleet.start_night(work_time_s)
@@ -142,6 +149,7 @@ def measure_night(
     if cluster.fleet:
         cluster.fleet.end_night()
     counted_duration_s = time.monotonic() - start_time_s  # An urgent run may outlast the night.
+    idle_share = (read_idle_time_s() - initial_idle_time_s) / counted_duration_s
     print(f"the night took {night.duration_s:.1f} s", file=sys.stderr)
     final_counters = read_counters(cluster)
     totals = sum_counter_increases(cluster, initial_counters, final_counters)
@@ -159,6 +167,8 @@ def measure_night(
             steady_totals = sum_counter_increases(cluster, *readings)
             steady_duration_s = extrapolate_counted_duration_s(totals, steady_totals)
             figures["counted_full_night"] = estimate_full_night(figures, steady_duration_s)
+    if cluster.local_nodes:
+        figures["host_cpu_share"] = max(0, 1 - idle_share)
     figures["node_costs"] = summarize_node_costs(totals, final_counters)
     if options.forcing:
         figures["input_parts"] = {

@@ -207,6 +207,11 @@ def format_report(report: Document) -> str:
         lines.append(format_forcing(report))
     if costs := report.get("node_costs"):
         lines.append(format_node_costs(costs))
+    if "host_cpu_share" in report:
+        lines.append(
+            f"host CPU     {report['host_cpu_share']:.0%} of {report['host_core_count']} cores were"
+            " busy, other programs included"
+        )
     if times_s := report.get("slot_time_s"):
         lines += format_slot_time(times_s)
     if health := report.get("health"):

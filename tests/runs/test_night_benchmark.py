@@ -154,6 +154,8 @@ def test_disturbed_night_is_checked_and_reported():
     assert len(report["faults"]["killed_nodes"]) == len(report["faults"]["paused_nodes"]) == 1
     assert report["floor_s"] < report["faults"]["live_floor_s"] < report["makespan_s"]
     assert "makespan / live floor" in format_report(report)
+    assert 0 < report["host_cpu_share"] <= 1
+    assert "host CPU" in format_report(report)
     assert report["scaled_makespan_h"] == pytest.approx(30 * report["makespan_s"] / 8)
     urgent, idle = report["runs"][-2:]
     assert urgent["trajectory_sha256"] == idle["trajectory_sha256"]
