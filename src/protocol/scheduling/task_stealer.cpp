@@ -111,7 +111,7 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
     }
     has_inputs &= state == FetchState::kPresent;
   }
-  if (!has_inputs) return;
+  if (!has_inputs || solve.needs_confirmation) return;
   // The lender may know only the roster entry from before this node restarted.
   if (!is_equipped(context_.membership.get_self(), solve.run->get_problem()))
     return end_solve(solve);
@@ -152,7 +152,7 @@ void TaskStealer::send_report(StolenSolve& solve) {
     if (!reply || entry == solves_.end()) return;
     const bool is_needed = reply->solve_report_result().is_needed();
     entry->second.confirmed_at = is_needed ? context_.runtime.get_time() : kDistantPast;
-    if (!is_needed) request_update();
+    if (!is_needed || std::exchange(entry->second.needs_confirmation, false)) request_update();
   };
   context_.messenger.call(solve.lender_name, std::move(message), handle_reply);
 }
@@ -268,6 +268,9 @@ void TaskStealer::accept_grant(const pb::Envelope& message) {
   solve.report.set_grant_id(grant.grant_id());
   solve.reported_at = solve.confirmed_at = context_.runtime.get_time();
   if (grant.is_claim()) return;
+  solve.needs_confirmation = context_.catalog.has_ended(message.run_id()) ||
+                             solve.run->is_slice_saved(grant.task().slice_index());
+  if (solve.needs_confirmation) send_report(solve);
   ++(grant.is_hedge() ? context_.statistics.hedged_task_total
                       : context_.statistics.stolen_task_total);
   // The model is set up while the input is in transit.

@@ -35,6 +35,8 @@ class TaskStealer {
     pb::SolveReport report;
     Instant reported_at;
     Instant confirmed_at;
+    // A delayed grant looks like one for a replay, but its lender does not confirm it.
+    bool needs_confirmation = false;
 
     bool has_ended() const { return report.has_result() || report.is_abandoned(); }
     bool is_fetching() const { return task_id == 0 && !has_ended(); }

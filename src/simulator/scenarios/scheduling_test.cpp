@@ -133,6 +133,28 @@ TEST(SchedulingTest, NodeRunsOneArithmeticTaskPerSlot) {
   EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::running_task_count), 2);
 }
 
+TEST(SchedulingTest, GrantThatArrivesAfterTheEndOfItsRunStartsNoTask) {
+  Scenario scenario({.node_count = 8, .solve_duration = 200s});
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  std::vector<NetworkMessage> grants;
+  network.set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_solve_grant() && !envelope.is_reply()) grants.push_back(message);
+  });
+  for (const char* request_id : {"first", "second", "third"})
+    scenario.get_cluster().execute_request(make_submit_request(request_id, scenario.get_job()));
+  for (const char* request_id : {"first", "second", "third"})
+    scenario.get_cluster().wait_for_outcome(compute_run_id(request_id), 2h);
+  scenario.get_loop().run_for(10s);
+  network.set_observer({});
+  ASSERT_FALSE(grants.empty());
+  int start_count = 0;
+  scenario.get_cluster().set_task_observer([&](const TaskStart&) { ++start_count; });
+  for (const NetworkMessage& grant : grants) network.deliver_message(grant);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(start_count, 0);
+}
+
 // Records when the tasks of slice 0 start.
 class FirstSliceTest : public testing::Test {
  protected:
