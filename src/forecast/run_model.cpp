@@ -105,6 +105,7 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
       1e3 * static_cast<double>(input.job.deadline_at_ms() - costs.wall_time_ms);
   requests_.owner_hash = compute_short_hash(input.job.owner());
   requests_.fine_solve_us = 1e6 * fine_solve_s;
+  requests_.chain.cost_ratio = 1;  // make_requests includes it in the work.
 
   chain_work_ = requests_.chain.work;
   task_work_ = requests_.tasks.work * compute_task_work_factor(input);

@@ -17,6 +17,7 @@ namespace parareal::simulator {
 struct NightOptions {
   int node_count = 512;
   int run_count = 40;
+  int owner_count = 4;  // The runs take them in turn.
   // DN, AN, DNW or ANW for every run; empty for the standard mix of 12, 14, 6 and 8 in 40.
   std::string case_name;
   // Draws each run's physics, time step and tolerance as the mixed night of benchmarks/night does.

@@ -12,7 +12,6 @@
 namespace parareal::simulator {
 namespace {
 
-constexpr int kOwnerCount = 4;
 constexpr int kRunsPerInput = 11;
 constexpr int kRunsPerZeroTolerance = 40;
 constexpr std::array kTolerances{1e-1, 1e-2, 1e-3, 1e-4, 1e-5};
@@ -80,7 +79,7 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
   pb::Job job;
   job.set_name(is_added ? "added"
                         : fmt::format("{}-{}", is_drawn ? "basin" : case_name, model_seed));
-  job.set_owner(fmt::format("analyst-{}", run_index % kOwnerCount));
+  job.set_owner(fmt::format("analyst-{}", run_index % options.owner_count));
   job.set_priority(is_added ? options.added_priority : pb::PRIORITY_NORMAL);
   const double cost_exponent = Random(model_seed).draw_fraction() - 0.5;
   job.set_step_cost_us(options.step_cost_us * std::pow(options.cost_spread, cost_exponent));

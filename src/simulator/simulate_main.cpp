@@ -115,6 +115,7 @@ void add_loss_options(CLI::App& command, LossNightOptions& options) {
 void add_night_job_options(CLI::App& command, NightOptions& options) {
   const CLI::IsMember is_schedule({"throughput", "latency"});
   command.add_option("--runs", options.run_count)->check(CLI::PositiveNumber);
+  command.add_option("--owners", options.owner_count)->check(CLI::PositiveNumber);
   command.add_option("--case", options.case_name, "One case instead of the standard mix")
       ->check(CLI::IsMember({"DN", "AN", "DNW", "ANW"}));
   command.add_flag("--mixed", options.is_mixed, "Random physics and tolerances, and some inputs")

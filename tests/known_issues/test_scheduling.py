@@ -107,34 +107,3 @@ def test_tiny_run_does_not_wait_for_a_slice_that_samples_output(start_cluster):
     wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
     time.sleep(5)  # A task that has just started is restarted at once.
     assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))
-
-
-@known_issue("hang-34", is_race=True)
-def test_hedge_of_a_long_first_task_preempts_no_healthy_gang(start_cluster):
-    """Each gang fills one node for 200 s. Without a timing, its task is late after 60 s."""
-    cluster = start_cluster(2, "--solve-slots", 2)
-    job = {
-        "steps": 200,
-        "slices": 1,
-        "max_gang_size": 2,
-        "model": {"grid": [24, 24, 4]},
-        "output": {"means": "month"},
-        "cost": {"mode": "sleep", "step_cost_us": 2e6},
-    }
-    run_ids = []
-
-    def are_gangs_complete():
-        return all(cluster.get_status(run_id).get("gang_size") == 2 for run_id in run_ids)
-
-    for index in range(2):
-        run_ids.append(submit_to_node(cluster, 0, job, f"run-{index}"))
-        wait_until(are_gangs_complete)
-    is_preempted = poll_until(lambda: not are_gangs_complete(), timeout_s=80)
-    assert_promise(not is_preempted, "a healthy gang has lost its task")
-
-
-@known_issue("hang-34")
-def test_new_run_does_not_wait_for_hedges_of_long_first_tasks():
-    run_disabled_simulator_test(
-        "Split/TinyRunDelayTest.DISABLED_HedgesOfLongFirstTasks/0", "the tiny run has waited"
-    )

@@ -9,7 +9,9 @@ namespace {
 using Activity = pb::SliceActivity;
 using Reply = pb::SweepReply;
 
-// A gang of one slot gains only by working ahead, so the last tasks of a sweep do without it.
+// A gang of one slot gains only by working ahead, so the last tasks of a sweep do without it. At
+// the end of the run they do not, since the gang would await them while it holds the slot that they
+// need.
 constexpr int kUnsplitTailCount = 3;
 // Less work does not pay for a gang of its own.
 constexpr Intervals kMinSegmentTime{2};
@@ -96,7 +98,9 @@ std::optional<TaskSequence> TaskExecution::choose_gang_sequence(
         !should_keep_state_resident(executor_.context, run, task)) {
       return std::nullopt;
     }
-    return TaskSequence{std::nullopt, requested->end_index - kUnsplitTailCount};
+    const bool ends_run = task.kind() == pb::TASK_KIND_FINE &&
+                          requested->end_index == run.get_problem().slice_count();
+    return TaskSequence{std::nullopt, requested->end_index - (ends_run ? 0 : kUnsplitTailCount)};
   }
   if (!requested && task.kind() != pb::TASK_KIND_FINE) return std::nullopt;
   if (is_replay) {

@@ -36,6 +36,12 @@ uint64_t get_split_check_bit(const pb::Task& task) {
   return index < 64 ? uint64_t{1} << index : 0;
 }
 
+size_t count_nodes(const std::vector<GangMemberAddress>& members) {
+  std::set<std::string_view> addresses;
+  for (const GangMemberAddress& member : members) addresses.insert(member.node_address);
+  return addresses.size();
+}
+
 }  // namespace
 
 int Gang::get_max_size(const pb::Task& task, int unmeasured_size) {
@@ -116,9 +122,10 @@ void Gang::advance(int slot_count, bool must_shrink_now, const SweepQueue::Limit
     members_ = std::move(ready_members);
     monitor_ = ActivityMonitor(members_.size(), context_.runtime.get_time());
     ++context_.statistics.gang_attempt_total;
-    context_.runtime.write_log(LogLevel::kDebug,
-                               "gang starts: run_id={} begin_index={} size={} slot_count={}",
-                               run_.get_id(), begin_index_, members_.size(), slot_count);
+    context_.runtime.write_log(
+        LogLevel::kDebug,
+        "gang starts: run_id={} begin_index={} size={} slot_count={} node_count={}", run_.get_id(),
+        begin_index_, members_.size(), slot_count, count_nodes(members_));
     get_environment().start_attempt(gang_id_, attempt_id_, run_.get_id(), run_.get_job(), members_);
   }
   while (queue_.get_submitted_count() < kMaxSubmittedCount) {
@@ -140,12 +147,13 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
   if (!queue_.get_current_task()) return true;
   const std::optional<Instant> work_deadline = recruiter_.find_work_deadline();
   if (work_deadline && should_interrupt(*work_deadline)) return true;
-  // A late task may never end, and its hedge may need the slot of a member that must leave.
+  // A task without progress may never end, and its hedge may need the slot of a member that must
+  // leave. One that advances is not given up for a hedge, which would start from its first step.
   const auto must_leave = [&](const GangMemberAddress& member) {
     return std::ranges::count(ready_members, member.member_id, &GangMemberAddress::member_id) == 0;
   };
   const bool has_leaving_member = std::ranges::any_of(members_, must_leave);
-  if (has_leaving_member && should_hedge()) return true;
+  if (has_leaving_member && should_hedge() && !has_recent_progress()) return true;
 
   const double size = get_size();
   const double new_size = std::ssize(ready_members);
@@ -273,14 +281,20 @@ void Gang::retry_without_awaited_member() {
 
 bool Gang::should_hedge() const {
   if (!queue_.get_current_task()) return false;
-  // Members on several nodes show by their progress that the cost is the task's own.
-  const bool is_costly = !is_on_one_node() && has_recent_progress();
+  // Progress shows that the cost is the task's own, unless one node is slower than a timing
+  // predicts.
+  const bool is_costly =
+      has_recent_progress() && (!is_on_one_node() || get_recent_solve_time(run_) == Duration(0));
   return is_task_late(is_costly ? kEndlessTaskExpiryCount : 0) &&
          context_.runtime.has_elapsed(task_started_at_, kFailureTimeout);
 }
 
 void Gang::end_attempt(int failed_member_index) {
   if (!attempt_id_) return;
+  context_.runtime.write_log(LogLevel::kDebug,
+                             "gang ends: run_id={} begin_index={} size={} abandoned_us={}",
+                             run_.get_id(), begin_index_, members_.size(),
+                             split_checks_.empty() ? 0 : get_elapsed_time().count());
   get_environment().end_attempt(std::exchange(attempt_id_, 0));
   if (failed_member_index >= 0 && failed_member_index < get_size())
     recruiter_.leave_node(members_[failed_member_index].member_id);

@@ -229,7 +229,8 @@ void GangLeader::advance_gang() {
       (is_reclaimed ? ledger.has_rank_above(get_rank(demand_))
                     : is_above_grant && ledger.has_unmet_grant_above(get_rank(demand_)));
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
-  if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input())
+  if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input() ||
+      is_behind_other_gangs())
     unblocked_at_ = runtime.get_time();
   meter_.set_slot_counts(gang_.get_size(), key_.is_chain() ? ledger.get_task_share(key_.run_id) : 0,
                          runtime.get_time());
@@ -237,6 +238,15 @@ void GangLeader::advance_gang() {
     update_demand();
   state_ = get_state();
   answer_requests();
+}
+
+// Their tasks may be long. Those that hang get hedges of their own, which free their slots.
+bool GangLeader::is_behind_other_gangs() const {
+  const auto is_usable = [&](const pb::Member* node) {
+    return can_solve(context_.membership, node->name(), run_->get_problem());
+  };
+  return demand_.member_node_hashes().empty() &&
+         std::ranges::none_of(services_.ledger.list_free_nodes(), is_usable);
 }
 
 bool GangLeader::is_displaced() const {

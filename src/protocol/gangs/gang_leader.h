@@ -61,6 +61,8 @@ class GangLeader {
   void count_failure(const pb::Task& task, GangFailure::Cause cause);
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();
+  // Whether the gang has no member, and other gangs hold every slot that it could use.
+  bool is_behind_other_gangs() const;
   // Whether this is a storage node, and compute nodes own all of the run's slices.
   bool is_displaced() const;
   bool should_resign() const;
@@ -104,7 +106,7 @@ class GangLeader {
   int next_slice_index_;            // After the latest result.
   Instant busy_at_ = kDistantPast;  // When the gang last had a task to do.
   const Instant claimed_at_ = context_.runtime.get_time();
-  // When the gang last had a running task, no task or no grant.
+  // When the gang last had a running task, no task, no grant or no slot to get.
   Instant unblocked_at_ = claimed_at_;
   Instant declined_at_ = claimed_at_;
   Instant failure_reported_at_ = kDistantPast;

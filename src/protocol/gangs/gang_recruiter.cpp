@@ -91,18 +91,22 @@ bool GangRecruiter::is_usable(const std::string& node_name, int size) const {
   return entry->second;
 }
 
-// The members to keep, ready ones first.
+// The members to keep: ready ones first, and of those the ones on the gang's fullest nodes.
 std::vector<const GangRecruiter::Member*> GangRecruiter::rank_members(int size) const {
   std::vector<const Member*> members;
-  for (const Report::State state :
-       {Report::STATE_READY, Report::STATE_STARTING, Report::STATE_QUEUED}) {
-    for (const Member& member : members_) {
-      if (member.state == state && std::ssize(members) < size && !member.is_reclaimed &&
-          is_usable(member.node_name, size)) {
-        members.push_back(&member);
-      }
-    }
+  for (const Member& member : members_) {
+    if (!member.is_reclaimed && is_usable(member.node_name, size)) members.push_back(&member);
   }
+  std::ranges::stable_sort(members, std::greater(), &Member::state);
+  if (std::ssize(members) <= size) return members;
+  // By node hash: the member count, and the negated index of the first member.
+  std::map<uint32_t, std::pair<int, int>> node_ranks;
+  for (int index = 0; const Member* member : members)
+    ++node_ranks.try_emplace(member->node_hash, 0, --index).first->second.first;
+  std::ranges::stable_sort(members, std::greater(), [&](const Member* member) {
+    return std::pair(member->state, node_ranks[member->node_hash]);
+  });
+  members.resize(size);
   return members;
 }
 
@@ -218,20 +222,28 @@ bool GangRecruiter::has_broken_link(const pb::Member& node) const {
   });
 }
 
-// One name for each of the best `max_count` slots that seem free of gangs, best first.
+// One name for each of the best `max_count` slots that seem free of gangs, best first. To span few
+// nodes, the gang fills those that it has, then takes one that suffices, or else the emptiest ones.
 std::vector<std::string> GangRecruiter::list_candidates(int size, size_t max_count,
                                                         bool must_avoid_failures) const {
   const pb::Member& self = context_.membership.get_self();
   const pb::SlotDemand* own_demand = ledger_.find(key_);
   // Gangs that recruit at the same time prefer different nodes.
   const uint64_t seed = compute_hash(key_.run_id) + key_.end_index;
-  using Rank = std::tuple<double, bool, int, bool, uint64_t, std::string_view>;
+  NodeSlotCounts held_counts;
+  for (const Member& member : members_) ++held_counts[member.node_hash];
+  const auto count_own_slots = [&](const pb::Member& node) {
+    const auto entry = held_counts.find(compute_short_hash(node.name()));
+    return entry == held_counts.end() ? 0 : entry->second;
+  };
+  using Rank = std::tuple<double, int, int, bool, int, bool, uint64_t, std::string_view>;
   std::vector<std::pair<Rank, const pb::Member*>> nodes;
   for (const pb::Member* node : ledger_.list_free_nodes(own_demand)) {
     // Tiles are weighted by speed, but a single member sets the pace. Steps of 20% hide noise.
     const double ratio = size == 1 ? loads_.get_sample(*node).solve_time_ratio() : 1;
-    nodes.emplace_back(Rank(ratio > 1 ? std::floor(5 * (ratio - 1)) : 0, node != &self,
-                            -ledger_.count_free_slots(*node, own_demand),
+    const int free_count = ledger_.count_free_slots(*node, own_demand);
+    nodes.emplace_back(Rank(ratio > 1 ? std::floor(5 * (ratio - 1)) : 0, -count_own_slots(*node),
+                            -std::min<int>(free_count, max_count), node != &self, free_count,
                             node->process().failure_domain() != self.process().failure_domain(),
                             compute_hash(node->name(), seed), node->name()),
                        node);
@@ -246,7 +258,7 @@ std::vector<std::string> GangRecruiter::list_candidates(int size, size_t max_cou
     const uint32_t node_hash = compute_short_hash(name);
     const int64_t count = std::min({ledger_.count_free_slots(node, own_demand), size,
                                     ledger_.get_slot_limit(key_.run_id, node_hash)}) -
-                          std::ranges::count(members_, name, &Member::node_name);
+                          count_own_slots(node);
     if (count > 0 && is_usable(name, size) && !context_.late_nodes.contains(name) &&
         !has_broken_link(node))
       names.resize(std::min(names.size() + count, max_count), name);

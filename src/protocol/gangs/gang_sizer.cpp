@@ -58,7 +58,7 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
   const double gain = compute_growth_gain();
   if (gain >= kMinGain) min_busy_share_ = std::min(kMinBusyShare, sample_.busy_share / 2);
   if (has_grown_in_vain()) {
-    shrink_to(previous_sample_.size);
+    shrink_to(base_size_);
   } else if (sample_.busy_share < min_busy_share_ || (size > 1 && sample_.busy_share * size < 1)) {
     shrink_to(static_cast<int>(size * sample_.busy_share / kFastestBusyShare));
   } else if (sample_.busy_share > kFastestBusyShare || gain >= kPromisingGain) {
@@ -66,12 +66,22 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
     max_size_ = std::max(
         max_size_, excessive_size_ > 0 ? std::min(next_size, excessive_size_ / 2) : next_size);
   }
+  if (gain > 0 || base_size_ == 0 || size <= base_size_) {
+    base_size_ = size;
+    base_gain_ = 1;
+  } else if (size != previous_sample_.size) {
+    base_gain_ = compute_gain_over_base();
+  }
   previous_sample_ = std::exchange(sample_, {});
 }
 
 double GangSizer::compute_growth_gain() const {
-  const bool has_grown = previous_sample_.size > 0 && 2 * sample_.size >= 3 * previous_sample_.size;
-  return has_grown ? previous_sample_.time_per_work_us / sample_.time_per_work_us : 0;
+  const bool has_grown = base_size_ > 0 && 2 * sample_.size >= 3 * base_size_;
+  return has_grown ? compute_gain_over_base() : 0;
+}
+
+double GangSizer::compute_gain_over_base() const {
+  return base_gain_ * previous_sample_.time_per_work_us / sample_.time_per_work_us;
 }
 
 // Redundant cells and cache misses count as busy time, so the share alone would not show this.

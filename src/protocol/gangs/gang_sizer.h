@@ -31,8 +31,9 @@ class GangSizer {
 
   static constexpr double kMinBusyShare = 0.3;
 
-  // The speed-up over the previous sample; 0 unless the gang has grown considerably.
+  // The speed-up over `base_size_`; 0 unless the gang has grown considerably.
   double compute_growth_gain() const;
+  double compute_gain_over_base() const;
   bool has_grown_in_vain() const;
   void shrink_to(int size);
 
@@ -41,6 +42,9 @@ class GangSizer {
   double min_busy_share_ = kMinBusyShare;
   Sample sample_;
   Sample previous_sample_;
+  // The size from which the gang has been growing in small steps, and the product of their gains.
+  int base_size_ = 0;
+  double base_gain_ = 1;
   // A size that was too large, and the number of tasks after which it is tried again.
   int excessive_size_ = 0;
   int retry_delay_task_count_ = 0;

@@ -44,6 +44,16 @@ TEST(GangSizerTest, CostThatVariesInSpaceAndTimeDoesNotShrinkTheGang) {
   }
 }
 
+TEST(GangSizerTest, GrowthInSmallStepsThatGainsNothingIsUndone) {
+  GangSizer sizer(64);
+  for (int size = 30; size <= 46; size += 4) {
+    const std::chrono::microseconds time(kSlotTimeUs + 10'000 * size);
+    const GangTiming timing{time, std::vector<GangTiming::Member>(size, {1.0 / size, time / 2})};
+    for (int count = 0; count < 2; ++count) sizer.record_task(timing, /*work=*/100);
+  }
+  EXPECT_EQ(sizer.get_max_size(), 30);
+}
+
 TEST(GangSizerTest, UsesOneSlotIfExchangesCostMoreThanTheyGain) {
   EXPECT_EQ(find_size(/*overhead_us=*/600'000), 1);
 }

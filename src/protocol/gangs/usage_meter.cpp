@@ -41,6 +41,13 @@ void UsageMeter::record_gang_task(double work, const GangTiming& timing, Instant
   usage_.set_slot_us_per_work(
       update_mean(usage_.slot_us_per_work(), std::min(slot_us / work, max_cost_us)));
   usage_.set_mean_size(update_mean(usage_.mean_size(), gang_size_));
+  // The first task's exchanges also wait for their links.
+  if (usage_.task_count() == 1 || busy_time <= Duration(0)) return;
+  const double ratio = 1.0 * std::ssize(timing.members) * timing.solve_time / busy_time;
+  const double mean_ratio = usage_.solve_cost_ratio();
+  usage_.set_solve_cost_ratio(
+      mean_ratio > 0 ? update_mean(mean_ratio, std::min(ratio, kMaxCostFactor * mean_ratio))
+                     : ratio);
 }
 
 void UsageMeter::write_demand(pb::SlotDemand& demand) {

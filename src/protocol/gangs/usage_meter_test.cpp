@@ -26,6 +26,15 @@ TEST(UsageMeterTest, WasteIsHeldSlotTimeWithoutComputationAndSurvivesATakeover) 
   EXPECT_FLOAT_EQ(usage.mean_size(), 4);
 }
 
+TEST(UsageMeterTest, CostRatioExcludesTheFirstTaskAndTheWaitsBetweenTasks) {
+  UsageMeter meter({}, 0s);
+  meter.set_slot_counts(2, 0, 0s);
+  meter.record_gang_task(1, {9s, {{0.5, 2s}, {0.5, 2s}}}, 9s);
+  EXPECT_EQ(read_demand(meter).gang_usage().solve_cost_ratio(), 0);
+  meter.record_gang_task(1, {3s, {{0.5, 2s}, {0.5, 2s}}}, 100s);
+  EXPECT_FLOAT_EQ(read_demand(meter).gang_usage().solve_cost_ratio(), 1.5);
+}
+
 TEST(UsageMeterTest, OutageHardlyRaisesTheExpectedCostOfATask) {
   UsageMeter meter({}, 0s);
   meter.set_slot_counts(1, 0, 0s);

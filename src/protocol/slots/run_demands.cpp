@@ -5,8 +5,12 @@
 namespace parareal {
 namespace {
 
+// The sizer shrinks a gang whose members compute for less than about a quarter of their time.
+constexpr double kMaxCostRatio = 4;
+
 SlotRequest make_gang_request(const pb::SlotDemand& demand) {
-  return {demand.gang_work(), demand.max_gang_size(), demand.member_node_hashes_size()};
+  return {demand.gang_work(), demand.max_gang_size(), demand.member_node_hashes_size(),
+          std::clamp<double>(demand.gang_usage().solve_cost_ratio(), 1, kMaxCostRatio)};
 }
 
 }  // namespace
@@ -24,7 +28,7 @@ RunRequests make_run_requests(std::span<const pb::SlotDemand* const> demands) {
       run.slots_per_solve = std::max(demand->slots_per_solve(), 1);
       run.is_chain_unsplit = demand->is_chain_unsplit();
       run.chain = make_gang_request(*demand);
-      if (run.is_chain_unsplit) run.chain.max_count = 1;
+      if (run.is_chain_unsplit) run.chain = {run.chain.work, 1, run.chain.held_count};
       run.tasks = {demand->task_work(), demand->open_task_count()};
       run.excluded_node_hashes.assign(demand->excluded_node_hashes().begin(),
                                       demand->excluded_node_hashes().end());

@@ -18,6 +18,8 @@ constexpr double kChainLeadFactor = 2;
 constexpr double kRunningSegmentShare = 0.5;
 // A gang keeps a slot that is contested until another has this much more claim to it.
 constexpr double kHolderAdvantage = 1.5;
+// Likewise between runs, beyond their first slots. Measured shares vary by about this much.
+constexpr double kHeldShareFactor = 1.05;
 
 // Adds up to `slot_count` slots to `counts`, each time to the request with the highest
 // `get_claim(index)`, of those below their limit.
@@ -103,6 +105,7 @@ std::vector<int> divide_among_runs(std::span<const SlotRequest> requests,
   // At most `slot_count` claims exceed 1 / slots_per_share or are for a first slot, so all of those
   // win. Granting most of them at once makes the time independent of `slot_count`.
   const double slots_per_share = std::max<int64_t>(slot_count - std::ssize(requests), 0) /
+                                 kHeldShareFactor /
                                  std::max(std::reduce(shares.begin(), shares.end()), 1.0);
   for (size_t index = 0; index < requests.size(); ++index) {
     counts[index] = static_cast<int>(std::max(
@@ -112,7 +115,8 @@ std::vector<int> divide_among_runs(std::span<const SlotRequest> requests,
   apportion_slots(requests, slot_count, counts, [&](int index) {
     const bool is_held = counts[index] < requests[index].held_count;
     if (counts[index] == 0) return std::pair(true, compute_first_slot_claim(requests[index]));
-    return std::pair(false, shares[index] / (counts[index] + (is_held ? 0.1 : 0.9)));
+    return std::pair(false, is_held ? kHeldShareFactor * shares[index] / (counts[index] + 0.1)
+                                    : shares[index] / (counts[index] + 0.9));
   });
   return counts;
 }

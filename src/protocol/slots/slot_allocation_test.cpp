@@ -36,6 +36,21 @@ TEST(SlotAllocationTest, OwnerWithLittleWorkEndsAtMostTwiceAsSoon) {
   EXPECT_EQ(allocate_two_runs(small, make_sequential_run(900))[0].chain_slot_count, 4);
 }
 
+TEST(SlotAllocationTest, InefficientGangGetsTheSlotsToEndWithTheOthers) {
+  RunRequests inefficient = make_sequential_run(100);
+  inefficient.chain.cost_ratio = 1.5;
+  EXPECT_EQ(allocate_two_runs(make_sequential_run(100), inefficient)[1].chain_slot_count, 24);
+}
+
+TEST(SlotAllocationTest, InefficientGangCedesFewSlotsToOtherOwners) {
+  std::vector runs{make_sequential_run(400), make_sequential_run(100), make_sequential_run(100),
+                   make_sequential_run(100)};
+  for (size_t index = 0; index < runs.size(); ++index) runs[index].owner_hash = index;
+  EXPECT_EQ(allocate_slots(runs, 70)[0].chain_slot_count, 31);
+  for (RunRequests& run : runs) run.chain.cost_ratio = 1.3;
+  EXPECT_NEAR(allocate_slots(runs, 70)[0].chain_slot_count, 40, 1);
+}
+
 RunRequests make_run_with_deadline(double work, double time_s, int max_gang_size = 1000) {
   RunRequests run = make_sequential_run(work, max_gang_size);
   run.precedence.deadline_at_ms = 1;
@@ -127,7 +142,7 @@ TEST(SlotAllocationTest, SmallImbalanceResizesNoGang) {
   RunRequests second = make_sequential_run(97);
   first.chain.held_count = second.chain.held_count = 20;
   EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 20);
-  first.chain.work = 110;
+  first.chain.work = 115;
   EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 21);
 }
 

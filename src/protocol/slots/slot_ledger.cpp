@@ -32,7 +32,7 @@ bool is_valid_demand(const pb::SlotDemand& demand) {
          std::ranges::all_of(
              std::array{demand.fine_solve_us(), demand.gang_work(), demand.task_work(),
                         demand.unsaved_task_work(), usage.wasted_slot_us(),
-                        usage.slot_us_per_work(), usage.mean_size()},
+                        usage.slot_us_per_work(), usage.mean_size(), usage.solve_cost_ratio()},
              is_amount) &&
          std::ranges::all_of(std::array{role.begin_index(), role.end_index(), demand.saved_count(),
                                         demand.claim_slice_index(), demand.open_task_count()},

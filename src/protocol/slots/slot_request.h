@@ -12,9 +12,10 @@ namespace parareal {
 using NodeSlotCounts = std::map<uint32_t, int>;  // By node hash.
 
 struct SlotRequest {
-  double work = 0;     // In fine solves.
-  int max_count = 0;   // The slots that it can use now.
-  int held_count = 0;  // A gang keeps these unless another request needs them clearly more.
+  double work = 0;        // In fine solves.
+  int max_count = 0;      // The slots that it can use now.
+  int held_count = 0;     // A gang keeps these unless another request needs them clearly more.
+  double cost_ratio = 1;  // A gang's slot time over its computing time, as measured at its size.
 };
 
 struct RunRequests {

@@ -16,6 +16,9 @@ constexpr double kTaskMarginSolveCount = 1;
 // uses those slots, which builds up the queues that keep them busy.
 constexpr double kOpenTaskCountPerSlot = 1.5;
 constexpr double kMaxOwnerWeight = 2;
+// Limits the product of two shares: that of the gangs' slot time which exchanges take, and that of
+// their slots which the other runs cede to small owners. They catch up on larger, costlier gangs.
+constexpr double kMaxOwnerCostShare = 0.005;
 // A later deadline gets no share of fewer slots than this, which are a rounding error.
 constexpr double kMinRemainderCount = 0.1;
 constexpr int kBisectionCount = 32;
@@ -30,6 +33,7 @@ struct Load {
   SlotShare limit;
   double tail_us = 0;
   double task_margin_us = 0;
+  double exchange_us = 0;  // The part of the gangs' time that is no computation.
   double weight = 1;
   // With a deadline, the run ends this much later than the horizon, and no later than `due_us`.
   double offset_us = 0;
@@ -67,6 +71,17 @@ double compute_mean_solve_us(std::span<const RunRequests> runs) {
   return measured_count > 0 ? total_us / measured_count : 1e6;
 }
 
+// The mean over the segments' gangs, by their work.
+double compute_segment_cost_ratio(const RunRequests& run) {
+  double work = 0;
+  double cost = 0;
+  for (const SlotRequest& segment : run.segments) {
+    work += segment.work;
+    cost += segment.work * segment.cost_ratio;
+  }
+  return work > 0 ? cost / work : 1;
+}
+
 std::vector<Load> make_loads(std::span<const RunRequests> runs) {
   const double mean_solve_us = compute_mean_solve_us(runs);
   std::vector<Load> loads;
@@ -77,10 +92,13 @@ std::vector<Load> make_loads(std::span<const RunRequests> runs) {
     const double task_work = run.segments.empty()
                                  ? run.tasks.work
                                  : std::min<double>(run.tasks.work, run.tasks.max_count);
-    Load& load =
-        loads.emplace_back(loads.size(), run.owner_hash, width * run.chain.work * solve_us,
-                           get_segment_work(run) * solve_us, width * task_work * solve_us,
-                           SlotShare{width * run.chain.max_count, 0, width * run.tasks.max_count});
+    const double chain_us = width * run.chain.work * solve_us;
+    const double segment_us = get_segment_work(run) * solve_us;
+    Load& load = loads.emplace_back(
+        loads.size(), run.owner_hash, chain_us * run.chain.cost_ratio,
+        segment_us * compute_segment_cost_ratio(run), width * task_work * solve_us,
+        SlotShare{width * run.chain.max_count, 0, width * run.tasks.max_count});
+    load.exchange_us = (load.chain_us - chain_us) + (load.segment_us - segment_us);
     for (const SlotRequest& segment : run.segments)
       load.limit.segment_slot_count += segment.max_count;
     if (task_work > 0 && run.chain.work > 0 && run.segments.empty())
@@ -93,14 +111,23 @@ std::vector<Load> make_loads(std::span<const RunRequests> runs) {
 void weight_owners(std::vector<Load>& loads) {
   std::map<uint32_t, double> work_by_owner_us;
   double total_us = 0;
+  double exchange_us = 0;
   for (const Load& load : loads) {
     work_by_owner_us[load.owner_hash] += load.get_total_us();
     total_us += load.get_total_us();
+    exchange_us += load.exchange_us;
   }
+  double advanced_us = 0;
   for (Load& load : loads) {
     const double owner_us = std::max(work_by_owner_us[load.owner_hash], 1.0);
     load.weight = std::clamp(total_us / work_by_owner_us.size() / owner_us, 1.0, kMaxOwnerWeight);
+    advanced_us += (load.weight - 1) * load.get_total_us();
   }
+  if (exchange_us == 0) return;
+  const double cost_share = exchange_us / total_us * advanced_us / total_us;
+  if (cost_share <= kMaxOwnerCostShare) return;
+  for (Load& load : loads)
+    load.weight = std::lerp(1.0, load.weight, kMaxOwnerCostShare / cost_share);
 }
 
 // Makes the runs end in the order of their deadlines, all with the same slack if that is possible.

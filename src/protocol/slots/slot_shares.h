@@ -26,8 +26,8 @@ struct SlotShare {
 double get_segment_work(const RunRequests& run);
 
 // Serves the ranks in turn. Within one, each run gets the fewest slots with which all end together,
-// except that an owner with little work ends up to twice as soon. With deadlines, the least slack
-// is maximized instead.
+// except that an owner with little work ends up to twice as soon if that hardly delays the others.
+// With deadlines, the least slack is maximized instead.
 std::vector<SlotShare> compute_slot_shares(std::span<const RunRequests> runs, int slot_count);
 
 // The remaining time of each run on one slot.

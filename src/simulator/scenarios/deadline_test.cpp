@@ -328,6 +328,19 @@ TEST_P(TinyRunTest, TwoInTurnStartBesideOneLongRunPerSlot) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// The first parts take 144 s on one slot, which exceeds the deadline of a task without a timing.
+TEST_P(TinyRunTest, StartsBesideLongFirstTasks) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 800, .slice_count = 2, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 1h});
+  for (const char* request_id : {"first", "second"})
+    scenario.get_cluster().execute_request(make_submit_request(request_id, scenario.get_job()));
+  scenario.get_loop().run_for(70s);
+  EXPECT_LT(time_tiny_run(scenario, "tiny"), 8s);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Splitting, TinyRunTest, testing::Bool());
 
 // tests/known_issues/test_scheduling.py runs these tests, and expects them to fail.
@@ -396,17 +409,6 @@ TEST_P(TinyRunDelayTest, DISABLED_MoreNewRunsThanSlots) {
                      .solve_duration = 20min});
   submit_long_runs(scenario, 8);
   scenario.get_loop().run_for(5s);
-  expect_no_wait(scenario);
-}
-
-// The first parts take 144 s on one slot, and are hedged after 60 s. No run waits before that.
-TEST_P(TinyRunDelayTest, DISABLED_HedgesOfLongFirstTasks) {
-  Scenario scenario({.node_count = 3,
-                     .problem = {.step_count = 800, .slice_count = 2, .tolerance = 0},
-                     .max_tile_count = 64,
-                     .solve_duration = 1h});
-  submit_long_runs(scenario, 2);
-  scenario.get_loop().run_for(70s);
   expect_no_wait(scenario);
 }
 
