@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from execution_benchmark.link_proxies import LINK_DEFECTS, LinkProxies, make_link_rates
-from execution_benchmark.testbed import COORDINATOR_NICE_LEVEL, MEMBER_NICE_LEVEL, Testbed
+from execution_benchmark.testbed import DRIVER_NICE_LEVEL, MEMBER_NICE_LEVEL, Testbed
 
 Figures = dict[str, float]
 
@@ -76,7 +76,7 @@ def list_stopped_pids(testbed: Testbed, target: str) -> list[int]:
         "nothing": [],
         "member": member_pids[:1],
         "members": member_pids,
-        "coordinator": testbed.list_workers(leader_pid, COORDINATOR_NICE_LEVEL),
+        "driver": testbed.list_workers(leader_pid, DRIVER_NICE_LEVEL),
         "leader": [leader_pid],
         "node": [other_pid],
     }
@@ -180,7 +180,7 @@ CASES = {
         f"stop-{target}-{timing}": Case(
             partial(measure_stopped_process, target=target, slice_count=slice_count), 4, 4
         )
-        for target in ("nothing", "member", "members", "coordinator", "leader", "node")
+        for target in ("nothing", "member", "members", "driver", "leader", "node")
         for timing, slice_count in (("untimed", 0), ("timed", 3))
     },
     **{

@@ -18,7 +18,7 @@ TIMEOUT_S = 900
 POLL_INTERVAL_S = 0.25
 # Relative to the daemon's. They tell a node's workers apart.
 MEMBER_NICE_LEVEL = 0
-COORDINATOR_NICE_LEVEL = 7
+DRIVER_NICE_LEVEL = 7
 
 
 @dataclass
@@ -90,7 +90,7 @@ class Testbed:
         return [pid for pid in pids if os.getpriority(os.PRIO_PROCESS, pid) == expected_level]
 
     def is_leader(self, node_pid: int) -> bool:
-        return bool(self.list_workers(node_pid, COORDINATOR_NICE_LEVEL))
+        return bool(self.list_workers(node_pid, DRIVER_NICE_LEVEL))
 
 
 @contextlib.contextmanager

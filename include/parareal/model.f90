@@ -74,7 +74,7 @@ module parareal_model
     type(c_funptr) :: pack_region = c_null_funptr, unpack_region = c_null_funptr
   end type
 
-  type, bind(c), public :: parareal_gang
+  type, bind(c), public :: parareal_gang_runtime
     type(c_ptr) :: host
     integer(c_int64_t) :: layout_id
     integer(c_int32_t) :: member_index, member_count
@@ -187,7 +187,7 @@ contains
   end subroutine
 
   type(parareal_tile) function parareal_get_tile(gang, member_index) result(tile)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     integer(c_int32_t), intent(in) :: member_index
     type(parareal_tile), pointer :: tiles(:)
     call c_f_pointer(gang%tiles, tiles, [gang%member_count])
@@ -195,7 +195,7 @@ contains
   end function
 
   integer function parareal_report_work(gang, work) result(status)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     real(c_double), intent(in) :: work
     procedure(work_reporter), pointer :: reporter
     call c_f_procpointer(gang%report_work, reporter)
@@ -204,7 +204,7 @@ contains
 
   ! `target` keeps the compiler from assuming that the array behind halo%values stays unchanged.
   integer function parareal_start_halo_exchange(gang, halo) result(status)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     type(parareal_halo), intent(in), target :: halo
     procedure(halo_exchanger), pointer :: exchanger
     call c_f_procpointer(gang%start_halo_exchange, exchanger)
@@ -212,7 +212,7 @@ contains
   end function
 
   integer function parareal_finish_halo_exchange(gang, halo) result(status)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     type(parareal_halo), intent(in), target :: halo
     procedure(halo_exchanger), pointer :: exchanger
     call c_f_procpointer(gang%finish_halo_exchange, exchanger)
@@ -220,14 +220,14 @@ contains
   end function
 
   integer function parareal_exchange_halo(gang, halo) result(status)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     type(parareal_halo), intent(in), target :: halo
     status = parareal_start_halo_exchange(gang, halo)
     if (status == 0) status = parareal_finish_halo_exchange(gang, halo)
   end function
 
   integer function parareal_reduce_integers(gang, reduction, values) result(status)
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     integer(c_int), intent(in) :: reduction
     integer(c_int64_t), intent(inout) :: values(:)
     procedure(integer_reducer), pointer :: reducer

@@ -26,7 +26,7 @@ contains
     integer, intent(in) :: m, n
     real(c_double), intent(inout) :: state(m, n)
     integer(c_int64_t), intent(in) :: step_count
-    type(parareal_gang), intent(in), optional :: gang
+    type(parareal_gang_runtime), intent(in), optional :: gang
     real(c_double), target :: t(0:m + 1, 0:n + 1)
     type(parareal_halo) :: halo
     integer(c_int64_t) :: step
@@ -57,7 +57,7 @@ contains
   integer(c_int32_t) function advance_tile(instance, gang, solver_index, state, first, count, work) &
       bind(c, name="")
     type(c_ptr), value :: instance
-    type(parareal_gang), intent(in) :: gang
+    type(parareal_gang_runtime), intent(in) :: gang
     integer(c_int32_t), value :: solver_index
     real(c_double), intent(inout) :: state(*), work
     integer(c_int64_t), value :: first, count

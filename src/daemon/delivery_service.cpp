@@ -7,8 +7,8 @@
 
 #include "common/large_blob.h"
 #include "delivery/run_delivery.h"
-#include "protocol/client/pending_blob.h"
 #include "protocol/placement/delivering_node.h"
+#include "protocol/requests/pending_blob.h"
 #include "worker/process/nice_values.h"
 
 namespace parareal {

@@ -1,8 +1,8 @@
 #include "simulator/client_requests.h"
 
 #include "common/run_id.h"
-#include "protocol/client/mode_request.h"
 #include "protocol/node.h"
+#include "protocol/requests/mode_request.h"
 
 namespace parareal::simulator {
 

@@ -7,10 +7,10 @@
 #include <ranges>
 #include <utility>
 
-#include "protocol/client/mode_request.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/placement/record_group.h"
+#include "protocol/requests/mode_request.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {

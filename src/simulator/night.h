@@ -73,7 +73,7 @@ struct NightOptions {
   double sync_duration_ms = 40;
   // For each state that is sent, received or written by a task.
   double state_cpu_cost_ms = 15;
-  // See GangCosts. The defaults fit gangs of one-core machines (journal/gang-coordinator.md).
+  // See GangCosts. The defaults fit gangs of one-core machines (journal/gang-driver.md).
   double exchange_ms = 3;
   double wait_share = 0.06;
   double link_ms = 23;

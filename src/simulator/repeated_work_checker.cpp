@@ -32,7 +32,8 @@ bool has_whole_checkpoint(const pb::SavedSlice& slice) {
 
 }  // namespace
 
-RepeatedWorkChecker::RepeatedWorkChecker(NodeContext& context, std::deque<SimulatedNode>& nodes,
+RepeatedWorkChecker::RepeatedWorkChecker(SimulationContext& context,
+                                         std::deque<SimulatedNode>& nodes,
                                          Duration heartbeat_interval)
     : context_(context), nodes_(nodes), heartbeat_interval_(heartbeat_interval) {
   context.task_checker = std::bind_front(&RepeatedWorkChecker::check_task_start, this);

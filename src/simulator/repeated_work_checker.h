@@ -14,7 +14,7 @@ namespace parareal::simulator {
 
 class RepeatedWorkChecker {
  public:
-  RepeatedWorkChecker(NodeContext& context, std::deque<SimulatedNode>& nodes,
+  RepeatedWorkChecker(SimulationContext& context, std::deque<SimulatedNode>& nodes,
                       Duration heartbeat_interval);
 
   void check_task_start(const TaskStart& start);
@@ -31,7 +31,7 @@ class RepeatedWorkChecker {
   bool may_repeat_slice(const std::string& run_id, int slice_index);
   bool may_lack_copy(const pb::SavedSlice& slice);
 
-  NodeContext& context_;
+  SimulationContext& context_;
   std::deque<SimulatedNode>& nodes_;
   const Duration heartbeat_interval_;
   std::vector<NodeHistory> node_histories_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gang/core/test_costs.h"
+#include "gang_runtime/core/test_costs.h"
 #include "protocol/core/timing.h"
 #include "scheme/problem/task.h"
 
@@ -30,8 +30,8 @@ pb::Blob toggle_partial_state(pb::Blob state, int64_t step_count) {
 
 }  // namespace
 
-SimulatedCoordinator::SimulatedCoordinator(std::string run_id, std::shared_ptr<const pb::Job> job,
-                                           const ModelCosts& costs)
+SimulatedDriver::SimulatedDriver(std::string run_id, std::shared_ptr<const pb::Job> job,
+                                 const ModelCosts& costs)
     : run_id(std::move(run_id)),
       job(std::move(job)),
       true_costs(make_cost_table(kSimulatedGridSize, costs.get_column_cost)),
@@ -44,21 +44,21 @@ void SimulatedAttempt::post(Duration delay, Action action) {
 }
 
 void SimulatedAttempt::connect_members(const std::vector<GangMemberAddress>& members) {
-  const auto linked_member_ids = std::exchange(coordinator_->linked_member_ids, {});
+  const auto linked_member_ids = std::exchange(driver_->linked_member_ids, {});
   int new_link_count = 0;
   for (const auto& [node_address, member_id, speed] : members) {
     SimulatedGangs& host = *leader_.context_.gang_hosts.at(node_address);
     members_.push_back({&host.node_, member_id});
-    coordinator_->linked_member_ids.insert(member_id);
+    driver_->linked_member_ids.insert(member_id);
     new_link_count += &host.node_ != &leader_ && !linked_member_ids.contains(member_id);
     if (!host.members_.contains(member_id)) continue;
     host.members_.at(member_id).attempt = weak_from_this();
     host.node_.processor_.cancel_task(member_id);
   }
   activity_.busy_times.resize(members.size());
-  coordinator_->machine.start_attempt(members);
+  driver_->machine.start_attempt(members);
   post(new_link_count * leader_.properties_.gang_costs.link_duration, [this] {
-    Coordinator& machine = coordinator_->machine;
+    Driver& machine = driver_->machine;
     if (machine.needs_tiling()) machine.set_tiling(make_square_tiling(kSimulatedGridSize));
     for (size_t count = 0; count < members_.size(); ++count) machine.handle_member_ready();
     send_commands();
@@ -67,7 +67,7 @@ void SimulatedAttempt::connect_members(const std::vector<GangMemberAddress>& mem
 }
 
 pb::TaskResult SimulatedAttempt::make_result(const pb::Task& part) const {
-  const pb::Problem& problem = coordinator_->job->problem();
+  const pb::Problem& problem = driver_->job->problem();
   pb::Task task = part;
   task.clear_skipped_step_count();
   task.clear_omitted_step_count();
@@ -87,7 +87,7 @@ pb::TaskResult SimulatedAttempt::make_result(const pb::Task& part) const {
 
 void SimulatedAttempt::submit_task(const pb::Task& task, bool must_check_split) {
   if (is_stopped_) return;
-  if (!leader_.read_task_inputs(*coordinator_->job, task))
+  if (!leader_.read_task_inputs(*driver_->job, task))
     return fail_attempt({GangFailure::Cause::kLeader, -1, "an input is missing or corrupt"});
   pb::Task complete_task = task;
   if (task.inputs().empty()) *complete_task.add_inputs() = last_result_.outputs().at(0);
@@ -95,7 +95,7 @@ void SimulatedAttempt::submit_task(const pb::Task& task, bool must_check_split) 
   submissions_.push_back({complete_task, last_result_, must_check_split});
   // The tasks after a failed one never start, but they need an input.
   if (last_result_.outputs().empty()) last_result_ = make_unused_result(complete_task, 0);
-  coordinator_->machine.submit_task(task, must_check_split);
+  driver_->machine.submit_task(task, must_check_split);
   send_commands();
 }
 
@@ -135,7 +135,7 @@ void SimulatedAttempt::watch_members(int silent_count) {
       return fail_attempt({GangFailure::Cause::kMember, member_index, "a member is silent"});
     watch_members(member_index < 0 ? 0 : silent_count + 1);
     activity_.exchange_count = static_cast<int64_t>(exchange_count_);
-    activity_.is_solving_unsplit = coordinator_->machine.is_solving_unsplit();
+    activity_.is_solving_unsplit = driver_->machine.is_solving_unsplit();
     leader_.node_->handle_gang_activity(attempt_id_, activity_);
   });
 }
@@ -150,7 +150,7 @@ void SimulatedAttempt::advance_activity(Duration interval) {
 
 void SimulatedAttempt::send_commands() {
   while (!is_stopped_) {
-    const std::optional<GangSolve> solve = *coordinator_->machine.start_next_solve(get_time_s());
+    const std::optional<GangSolve> solve = *driver_->machine.start_next_solve(get_time_s());
     if (!solve) return;
     commands_.push_back({*solve, submissions_.front()});
     submissions_.front().has_started = true;
@@ -163,19 +163,19 @@ std::optional<GangFailure> SimulatedAttempt::find_failure(const Command& command
   const Submission& submission = command.submission;
   if (!submission.result.failure().empty())
     return GangFailure{GangFailure::Cause::kSolve, -1, submission.result.failure()};
-  NodeContext& context = leader_.context_;
+  SimulationContext& context = leader_.context_;
   if (submission.has_started || !context.split_fault_injector || members_.size() == 1)
     return std::nullopt;
   auto failure =
       context.split_fault_injector(leader_.index_, submission.task, submission.must_check_split);
   if (failure && failure->cause == GangFailure::Cause::kSplitMismatch)
-    context.checker.record_split_mismatch(coordinator_->run_id);
+    context.checker.record_split_mismatch(driver_->run_id);
   return failure;
 }
 
 void SimulatedAttempt::plan_solve(const Command& command) {
   const auto& [solve, submission] = command;
-  const pb::Job& job = *coordinator_->job;
+  const pb::Job& job = *driver_->job;
   double work = submission.result.work();
   if (is_probe(solve.purpose)) {
     const int64_t step_count = get_task_steps(job.problem(), submission.task).step_count;
@@ -187,13 +187,12 @@ void SimulatedAttempt::plan_solve(const Command& command) {
   for (size_t index = 0; index < solve.get_member_count(); ++index) {
     auto& [node, member_id, busy_time_s] = members_[index];
     const double work_s =
-        solve.layout ? cost_s * coordinator_->true_costs.get_share(solve.layout->tiles[index])
-                     : cost_s;
+        solve.layout ? cost_s * driver_->true_costs.get_share(solve.layout->tiles[index]) : cost_s;
     if (solve.purpose == SolvePurpose::kOutput) {
       if (node->draw_worker_death(submission.task)) node->gangs_.kill_member(member_id);
       if (is_serving(members_[index])) {
         leader_.context_.report_task_start(
-            {node->index_, coordinator_->run_id, submission.task, work_s});
+            {node->index_, driver_->run_id, submission.task, work_s});
       }
     }
     busy_time_s = work_s * node->get_worker_slowdown() / node->properties_.speed;
@@ -266,14 +265,13 @@ void SimulatedAttempt::deliver_output(const Command& command,
                                       const std::vector<TileTimes>& tile_times) {
   if (has_lost_result_) return;
   const pb::TaskResult& result = command.submission.result;
-  const GangTiming timing = coordinator_->machine.finish_solve(tile_times, get_time_s());
+  const GangTiming timing = driver_->machine.finish_solve(tile_times, get_time_s());
   // Probes agree if and only if they solve the same task.
   pb::TaskResult probe_result;
   probe_result.add_outputs()->set_digest(command.solve.task.SerializeAsString());
   leader_.loop_.require(
-      coordinator_->machine.accept_result(is_probe(command.solve.purpose) ? probe_result : result),
-      "{} compares the results of different tasks of run {}", leader_.get_name(),
-      coordinator_->run_id);
+      driver_->machine.accept_result(is_probe(command.solve.purpose) ? probe_result : result),
+      "{} compares the results of different tasks of run {}", leader_.get_name(), driver_->run_id);
   send_commands();
   if (command.solve.purpose != SolvePurpose::kOutput) return;
   has_lost_result_ = !std::ranges::all_of(result.outputs(), [this](const pb::Blob& output) {

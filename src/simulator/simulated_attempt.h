@@ -1,23 +1,22 @@
-// Runs the production Coordinator over simulated members. Results come from the job's ReferenceRun.
+// Runs the production Driver over simulated members. Results come from the job's ReferenceRun.
 #pragma once
 
 #include <deque>
 #include <set>
 
-#include "gang/core/coordinator.h"
+#include "gang_runtime/core/driver.h"
 #include "simulator/simulated_node.h"
 
 namespace parareal::simulator {
 
 // What outlives a gang's attempts.
-struct SimulatedCoordinator {
-  SimulatedCoordinator(std::string run_id, std::shared_ptr<const pb::Job> job,
-                       const ModelCosts& costs);
+struct SimulatedDriver {
+  SimulatedDriver(std::string run_id, std::shared_ptr<const pb::Job> job, const ModelCosts& costs);
 
   const std::string run_id;
   const std::shared_ptr<const pb::Job> job;
   const CostTable true_costs;
-  Coordinator machine;
+  Driver machine;
   std::set<GangMemberId> linked_member_ids;
 };
 
@@ -25,8 +24,8 @@ struct SimulatedCoordinator {
 class SimulatedAttempt : public std::enable_shared_from_this<SimulatedAttempt> {
  public:
   SimulatedAttempt(SimulatedNode& leader, GangAttemptId attempt_id,
-                   std::shared_ptr<SimulatedCoordinator> coordinator)
-      : leader_(leader), attempt_id_(attempt_id), coordinator_(std::move(coordinator)) {}
+                   std::shared_ptr<SimulatedDriver> driver)
+      : leader_(leader), attempt_id_(attempt_id), driver_(std::move(driver)) {}
 
   void connect_members(const std::vector<GangMemberAddress>& members);
   void submit_task(const pb::Task& task, bool must_check_split);
@@ -72,7 +71,7 @@ class SimulatedAttempt : public std::enable_shared_from_this<SimulatedAttempt> {
 
   SimulatedNode& leader_;
   const GangAttemptId attempt_id_;
-  const std::shared_ptr<SimulatedCoordinator> coordinator_;
+  const std::shared_ptr<SimulatedDriver> driver_;
   std::vector<Member> members_;
   pb::TaskResult last_result_;
   std::deque<Submission> submissions_;  // Until their last command is sent.

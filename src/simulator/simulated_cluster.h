@@ -84,7 +84,7 @@ class SimulatedCluster {
   EventLoop loop_;
   SimulatedNetwork network_;
   HistoryChecker checker_;
-  NodeContext context_;
+  SimulationContext context_;
   std::vector<std::string> model_ids_;
   Action answer_observer_;
   std::deque<SimulatedNode> nodes_;

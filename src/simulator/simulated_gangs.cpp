@@ -48,11 +48,10 @@ void SimulatedGangs::start_attempt(GangId gang_id, GangAttemptId attempt_id,
   Gang& gang = gangs_[gang_id];
   node_.loop_.require(!attempts_.contains(std::exchange(gang.last_attempt_id, attempt_id)),
                       "environment: {} has two attempts of gang_id={}", node_.get_name(), gang_id);
-  if (!gang.coordinator) {
-    gang.coordinator =
-        std::make_shared<SimulatedCoordinator>(run_id, job, node_.get_model_costs(*job));
+  if (!gang.driver) {
+    gang.driver = std::make_shared<SimulatedDriver>(run_id, job, node_.get_model_costs(*job));
   }
-  attempts_[attempt_id] = std::make_shared<SimulatedAttempt>(node_, attempt_id, gang.coordinator);
+  attempts_[attempt_id] = std::make_shared<SimulatedAttempt>(node_, attempt_id, gang.driver);
   attempts_[attempt_id]->connect_members(members);
 }
 

@@ -1,4 +1,4 @@
-// The gang members and coordinators of a SimulatedNode.
+// The gang members and drivers of a SimulatedNode.
 #pragma once
 
 #include <map>
@@ -9,7 +9,7 @@
 namespace parareal::simulator {
 
 class SimulatedAttempt;
-struct SimulatedCoordinator;
+struct SimulatedDriver;
 class SimulatedNode;
 
 class SimulatedGangs final : public GangEnvironment {
@@ -37,7 +37,7 @@ class SimulatedGangs final : public GangEnvironment {
     std::weak_ptr<SimulatedAttempt> attempt{};
   };
   struct Gang {
-    std::shared_ptr<SimulatedCoordinator> coordinator;
+    std::shared_ptr<SimulatedDriver> driver;
     GangAttemptId last_attempt_id = 0;
   };
 

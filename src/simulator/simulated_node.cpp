@@ -13,7 +13,7 @@ constexpr int64_t kInitialWallTimeMs = 1'800'000'000'000;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(NodeContext& context, int index, NodeConfig config,
+SimulatedNode::SimulatedNode(SimulationContext& context, int index, NodeConfig config,
                              MachineProperties properties)
     : context_(context),
       loop_(context.loop),

@@ -29,7 +29,7 @@ using SplitFaultInjector = std::function<std::optional<GangFailure>(
     int leader_index, const pb::Task& task, bool must_check_split)>;
 
 // What the nodes of one cluster share.
-struct NodeContext {
+struct SimulationContext {
   EventLoop& loop;
   SimulatedNetwork& network;
   const ReferenceSet& references;
@@ -57,7 +57,7 @@ struct GangCosts {
   Duration exchange_duration{};
   // The share of the slowest tile's time that the members also wait, because their speeds jitter.
   double wait_share = 0;
-  Duration link_duration{};  // A coordinator opens its links to other nodes one by one.
+  Duration link_duration{};  // A driver opens its links to other nodes one by one.
   double coarse_factor = 1;  // Multiplies the first two for a coarse solve.
 };
 
@@ -92,7 +92,8 @@ enum class CrashKind { kProcess, kPowerLoss };
 
 class SimulatedNode final : public Environment, public NetworkEndpoint {
  public:
-  SimulatedNode(NodeContext& context, int index, NodeConfig config, MachineProperties properties);
+  SimulatedNode(SimulationContext& context, int index, NodeConfig config,
+                MachineProperties properties);
 
   int get_index() const { return index_; }
   const NodeConfig& get_config() const { return config_; }
@@ -204,7 +205,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void fail_task(TaskId task_id, TaskFailure failure, const std::string& message);
   bool upload_inputs(const pb::Job& job);
 
-  NodeContext& context_;
+  SimulationContext& context_;
   EventLoop& loop_;
   int64_t sent_blob_bytes_ = 0;
   int index_;

@@ -8,7 +8,8 @@ namespace parareal::simulator {
 
 class SimulatedStarter {
  public:
-  SimulatedStarter(NodeContext& context, SimulatedNode& node) : context_(context), node_(node) {}
+  SimulatedStarter(SimulationContext& context, SimulatedNode& node)
+      : context_(context), node_(node) {}
 
   void poll_start_requests();
 
@@ -22,7 +23,7 @@ class SimulatedStarter {
   // The checker sees each answer, as it does a client's.
   void send_request(const pb::ClientRequest& request, ResponseHandler on_response);
 
-  NodeContext& context_;
+  SimulationContext& context_;
   SimulatedNode& node_;
   // A crash fails the pending requests, which ends the attempts.
   std::set<std::string> attempted_run_ids_;

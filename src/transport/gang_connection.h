@@ -11,7 +11,7 @@
 
 namespace parareal {
 
-// Covers the preamble and the frames of src/gang; see docs/internals/formats.md.
+// Covers the preamble and the frames of src/gang_runtime; see docs/internals/formats.md.
 inline constexpr uint32_t kGangFormatVersion = 2;
 
 // Connects to the node at `address` and sends the preamble that selects `member_id`.

@@ -1,5 +1,5 @@
 file(GLOB loader_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} loader/*.cpp)
-parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang parareal_command
+parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang_runtime parareal_command
                        TEST_DEPENDS parareal_bundle_packing
                        LAYERS loader process gang EXCLUDE ${loader_sources})
 

@@ -98,7 +98,7 @@ class WorkerServer {
       return handle_command_request(creation_request_, bundle_cache_directory_, request, response);
     switch (request.request_case()) {
       case pb::WorkerRequest::kCreateModel:
-        if (!creation_request_.problem().has_model()) return {};  // For a gang's coordinator.
+        if (!creation_request_.problem().has_model()) return {};  // For a gang's driver.
         model_ = create_model(creation_request_);
         RETURN_IF_ERROR(model_);
         return {};
@@ -123,8 +123,8 @@ class WorkerServer {
         return {};
       case pb::WorkerRequest::kServeMember:
         return gang_roles_.serve_member(model_, problem_);
-      case pb::WorkerRequest::kCoordinateGang:
-        return gang_roles_.serve_coordinator(request.coordinate_gang());
+      case pb::WorkerRequest::kDriveGang:
+        return gang_roles_.serve_driver(request.drive_gang());
       case pb::WorkerRequest::kProvidedInput:
       case pb::WorkerRequest::REQUEST_NOT_SET:
         break;
@@ -269,9 +269,9 @@ void install_terminate_handler() {
 // A nice value cannot be lowered again, so the pool keeps each worker in its first role.
 int get_nice_increment(const pb::WorkerRequest& first_request) {
   if (first_request.has_start_member()) return 0;
-  const bool is_coordinator =
+  const bool is_driver =
       first_request.has_create_model() && !first_request.create_model().problem().has_model();
-  return is_coordinator ? kBulkNiceIncrement : kSolveNiceIncrement;
+  return is_driver ? kBulkNiceIncrement : kSolveNiceIncrement;
 }
 
 // The daemon must outlive its workers when memory runs out.

@@ -18,7 +18,7 @@ add_fuzzer(config parareal_job parareal_model_loader)
 add_fuzzer(job parareal_job)
 add_fuzzer(manifest parareal_manifest)
 add_fuzzer(message parareal_simulator)
-add_fuzzer(gang parareal_gang)
+add_fuzzer(gang parareal_gang_runtime)
 if(PARAREAL_SANITIZERS MATCHES "fuzzer")
   set(source_directory ${PROJECT_SOURCE_DIR}/src)
   target_sources(frame_fuzzer PRIVATE ${source_directory}/transport/address.cpp

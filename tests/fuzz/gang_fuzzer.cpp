@@ -2,7 +2,7 @@
 // transfer with compression. So does the input itself as a payload.
 #include <algorithm>
 
-#include "gang/mesh/gang_link.h"
+#include "gang_runtime/mesh/gang_link.h"
 
 namespace parareal {
 namespace {

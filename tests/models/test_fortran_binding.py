@@ -15,7 +15,7 @@ C_TYPES_BY_FORTRAN_TYPE = {
     "parareal_model_info": "PararealModelInfo",
     "parareal_tile": "PararealTile",
     "parareal_halo": "PararealHalo",
-    "parareal_gang": "PararealGang",
+    "parareal_gang_runtime": "PararealGang",
     "parareal_model_table": "PararealModel",
 }
 C_MEMBERS_BY_FORTRAN_INTERFACE = {

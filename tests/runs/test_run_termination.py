@@ -51,7 +51,7 @@ def wait_for_ended_runs(cluster):
     return wait_until(list_runs_if_ended, TIMEOUT_S)
 
 
-def test_gang_coordinators_return_to_the_worker_pool(start_cluster):
+def test_gang_drivers_return_to_the_worker_pool(start_cluster):
     cluster = start_cluster(2, "--solve-slots", 1)
     job = {"steps": 40, "slices": 2, "model": {"grid": [48, 40, 6]}}
     for _ in range(3 * MAX_IDLE_WORKERS_PER_SLOT):

@@ -10,7 +10,7 @@
 #include "cli/support/interrupt.h"
 #include "common/file.h"
 #include "common/large_blob.h"
-#include "protocol/client/pending_blob.h"
+#include "protocol/requests/pending_blob.h"
 
 namespace parareal::cli {
 namespace {

@@ -11,7 +11,7 @@
 #include "common/file.h"
 #include "common/large_blob.h"
 #include "job/certificate_json.h"
-#include "protocol/client/pending_blob.h"
+#include "protocol/requests/pending_blob.h"
 
 namespace parareal::cli {
 namespace {

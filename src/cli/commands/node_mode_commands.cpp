@@ -7,7 +7,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
-#include "protocol/client/mode_outcome.h"
+#include "protocol/requests/mode_outcome.h"
 
 namespace parareal::cli {
 namespace {

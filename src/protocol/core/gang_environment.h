@@ -1,7 +1,7 @@
 // The effects with which a Node runs gangs, and the events that they cause.
 //
 // A member is a worker that holds one tile, and serves one gang for its whole life. An attempt is
-// one fixed list of a gang's members, and a gang has one at a time. The coordinator, a worker on
+// one fixed list of a gang's members, and a gang has one at a time. The driver, a worker on
 // the gang's leader, scatters inputs and gathers outputs but holds no solve slot.
 #pragma once
 
@@ -76,7 +76,7 @@ class GangEnvironment {
   virtual void stop_member(GangMemberId member_id) = 0;
 
   // Every member has been started, and the job's inputs are in the store. A model that cannot be
-  // split has one member. Node::handle_gang_failed ends the attempt. Until then, the coordinator
+  // split has one member. Node::handle_gang_failed ends the attempt. Until then, the driver
   // causes one Node::handle_gang_activity per heartbeat interval, unless it is stopped.
   virtual void start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                              const std::shared_ptr<const pb::Job>& job,
@@ -91,7 +91,7 @@ class GangEnvironment {
                            bool must_check_split) = 0;
   // Abandons the queued tasks. No event follows.
   virtual void end_attempt(GangAttemptId attempt_id) = 0;
-  // Ends the gang's attempt, if any, and frees its coordinator even if that process is stopped.
+  // Ends the gang's attempt, if any, and frees its driver even if that process is stopped.
   // `gang_id` and the members may be used again.
   virtual void end_gang(GangId gang_id) = 0;
 };

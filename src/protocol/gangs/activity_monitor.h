@@ -1,4 +1,4 @@
-// Tells from a coordinator's periodic reports whether a gang advances, and for whom it waits.
+// Tells from a driver's periodic reports whether a gang advances, and for whom it waits.
 #pragma once
 
 #include <optional>

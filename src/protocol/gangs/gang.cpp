@@ -114,11 +114,11 @@ void Gang::advance(int slot_count, bool must_shrink_now, const SweepQueue::Limit
     recruiter_.resize(slot_count, members_);
   }
   if (!attempt_id_) {
-    if (slot_count == 0) stop_coordinator();
+    if (slot_count == 0) stop_driver();
     if (ready_members.empty() || recruiter_.has_pending_members() || !queue_.has_next_task(limits))
       return;
     attempt_id_ = ++last_id_;
-    has_coordinator_ = true;
+    has_driver_ = true;
     members_ = std::move(ready_members);
     monitor_ = ActivityMonitor(members_.size(), context_.runtime.get_time());
     ++context_.statistics.gang_attempt_total;
@@ -234,10 +234,9 @@ void Gang::record_activity(const GangActivity& activity) {
 std::optional<GangFailure> Gang::find_failure(Intervals silence_timeout) const {
   if (!attempt_id_) return std::nullopt;
   if (context_.runtime.has_elapsed(monitor_.get_report_time(), silence_timeout)) {
-    return GangFailure{
-        .cause = GangFailure::Cause::kLeader,
-        .message = fmt::format("the coordinator was silent for {} heartbeat intervals",
-                               silence_timeout.count)};
+    return GangFailure{.cause = GangFailure::Cause::kLeader,
+                       .message = fmt::format("the driver was silent for {} heartbeat intervals",
+                                              silence_timeout.count)};
   }
   const std::set<GangMemberId> member_ids = recruiter_.list_member_ids();
   for (const GangMemberAddress& member : members_) {
@@ -312,9 +311,9 @@ void Gang::replace_overtaken_members() {
   retry_count_ = 0;
 }
 
-void Gang::stop_coordinator() {
+void Gang::stop_driver() {
   end_attempt();
-  if (std::exchange(has_coordinator_, false)) get_environment().end_gang(gang_id_);
+  if (std::exchange(has_driver_, false)) get_environment().end_gang(gang_id_);
 }
 
 }  // namespace parareal

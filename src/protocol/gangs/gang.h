@@ -49,7 +49,7 @@ class Gang {
   void record_task(const pb::TaskResult& result, const GangTiming& timing);
   void record_activity(const GangActivity& activity);
 
-  // A silent coordinator, or a member of the attempt that the recruiter has lost.
+  // A silent driver, or a member of the attempt that the recruiter has lost.
   std::optional<GangFailure> find_failure(Intervals silence_timeout) const;
   // Whether the current task is late, and nothing shows that it is merely costly.
   bool should_hedge() const;
@@ -60,8 +60,8 @@ class Gang {
   void end_attempt(int failed_member_index = -1);
   // Also ends the attempt. The members may be hung, and the one that was awaited is suspected.
   void replace_overtaken_members();
-  // Also ends the attempt. The next one gets a new coordinator.
-  void stop_coordinator();
+  // Also ends the attempt. The next one gets a new driver.
+  void stop_driver();
 
  private:
   struct Solver {
@@ -96,7 +96,7 @@ class Gang {
   GangRecruiter& recruiter_;
   uint64_t& last_id_;
   const GangId gang_id_;
-  bool has_coordinator_ = false;
+  bool has_driver_ = false;
   std::map<pb::TaskKind, Solver> solvers_;
 
   GangAttemptId attempt_id_ = 0;  // 0 between attempts.

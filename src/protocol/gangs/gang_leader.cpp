@@ -51,7 +51,7 @@ GangLeader::GangLeader(LeaderServices& services, std::shared_ptr<Run> run, GangK
 }
 
 void GangLeader::dissolve_gang() {
-  gang_.stop_coordinator();
+  gang_.stop_driver();
   recruiter_.resize(0, {});
 }
 
@@ -152,7 +152,7 @@ void GangLeader::handle_failure(const GangFailure& failure) {
   const pb::Task* current_task = queue_.get_current_task();
   const std::optional<pb::Task> task = current_task ? std::optional(*current_task) : std::nullopt;
   gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
-  if (failure.cause == GangFailure::Cause::kLeader) gang_.stop_coordinator();
+  if (failure.cause == GangFailure::Cause::kLeader) gang_.stop_driver();
   if (task) count_failure(*task, failure.cause);
 }
 
@@ -168,7 +168,7 @@ void GangLeader::count_failure(const pb::Task& task, GangFailure::Cause cause) {
     split_error_slice_indexes_.insert(task.slice_index());
     decline_slices(task, 1);
   } else if (demand_.failure_count() >= kMaxFailureCount) {
-    // The job itself may kill coordinators or members, so the attempts back off exponentially.
+    // The job itself may kill drivers or members, so the attempts back off exponentially.
     const int count = get_fallback_count();
     demand_.set_fallback_count(count + 1);
     decline_slices(task, 1 << count);
@@ -200,7 +200,7 @@ void GangLeader::advance_gang() {
     return answer_requests();
   }
   if (key_.is_chain()) run_->poll_progress(kRetryPeriod);
-  // A large state can keep a coordinator busy for longer, so the timeout doubles.
+  // A large state can keep a driver busy for longer, so the timeout doubles.
   const Intervals timeout{std::ldexp(kFailureTimeout.count, get_failure_count())};
   recruiter_.expire_leases();
   if (const std::optional<GangFailure> failure = gang_.find_failure(timeout))

@@ -97,12 +97,12 @@ void NodeHealth::decline_slice(pb::DeclinedSlice slice) {
 
 bool NodeHealth::decline_for_disk_space(
     pb::DeclinedSlice slice, bool is_frontier,
-    const std::function<bool(int slice_index)>& is_slice_retired) {
+    const std::function<bool(int slice_index)>& is_slice_obsolete) {
   if (catalog_.has_ended(slice.run_id())) return false;
   const auto is_obsolete = [&](const Decline& decline) {
     return decline.is_for_disk_space && (catalog_.has_ended(decline.slice.run_id()) ||
                                          (decline.slice.run_id() == slice.run_id() &&
-                                          is_slice_retired(decline.slice.slice_index())));
+                                          is_slice_obsolete(decline.slice.slice_index())));
   };
   const size_t needed_count = declines_.size() - std::ranges::count_if(declines_, is_obsolete);
   if (needed_count >= (is_frontier ? kMaxCountForFrontier : kMaxCountForLaterSlice)) return false;

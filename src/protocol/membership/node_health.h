@@ -37,9 +37,9 @@ class NodeHealth {
   void decline_slice(pb::DeclinedSlice slice);
   // As decline_slice, but returns false instead of evicting an entry that a slice may need. Only
   // such declines are removed to make room: those of ended runs, and those of this run for which
-  // `is_slice_retired` holds. Some entries are reserved for slices that are `is_frontier`.
+  // `is_slice_obsolete` holds. Some entries are reserved for slices that are `is_frontier`.
   bool decline_for_disk_space(pb::DeclinedSlice slice, bool is_frontier,
-                              const std::function<bool(int slice_index)>& is_slice_retired);
+                              const std::function<bool(int slice_index)>& is_slice_obsolete);
   void handle_tick();
 
  private:

@@ -270,7 +270,7 @@ bool Run::is_slice_saved(int slice_index) const {
   return slice_index < progress_.saved_count() || context_.catalog.has_ended(run_id_);
 }
 
-bool Run::is_slice_retired(int slice_index) const { return is_slice_saved(slice_index + 1); }
+bool Run::is_slice_obsolete(int slice_index) const { return is_slice_saved(slice_index + 1); }
 
 void Run::poll_progress(Intervals period) {
   if (!context_.runtime.has_elapsed(queried_at_, period)) return;

@@ -92,7 +92,7 @@ class Run {
   // Also true once the run has ended.
   bool is_slice_saved(int slice_index) const;
   // Whether the slice's successor is saved too, and so needs neither its messages nor its blobs.
-  bool is_slice_retired(int slice_index) const;
+  bool is_slice_obsolete(int slice_index) const;
 
   const google::protobuf::RepeatedPtrField<pb::NodeReference>& get_holders() const;
   // Of the live ones.

@@ -12,7 +12,7 @@
 namespace parareal {
 namespace {
 
-// An accepted slice asks a holder how far the run is saved, in order to retire.
+// An accepted slice asks a holder how far the run is saved, to learn that it is obsolete.
 constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
 // A former owner keeps the slice this long, so that the new one can fetch its blobs.
@@ -234,7 +234,7 @@ void Slice::begin_ownership() {
 bool Slice::is_obsolete() const {
   if (is_demanded()) return false;
   return context_.catalog.is_held(run_->get_id()) ||
-         (run_->is_slice_retired(slice_index_) && !is_prompted());
+         (run_->is_slice_obsolete(slice_index_) && !is_prompted());
 }
 
 bool Slice::is_prompted() const {

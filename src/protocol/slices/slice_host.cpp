@@ -52,9 +52,9 @@ void SliceHost::handle_slice_message(const pb::Envelope& message) {
   run->merge_progress(message.progress());
   const SliceKey key(message.run_id(), message.slice_index());
   if (!slices_.contains(key)) {
-    // An acknowledgement for a dropped slice needs nothing, and neither does a retired slice. The
-    // sender learns of the retirement from the run's holders.
-    const bool is_needed = !message.has_slice_pull() && !run->is_slice_retired(key.second) &&
+    // An acknowledgement for a dropped slice needs nothing, and neither does an obsolete one. The
+    // sender learns that from the run's holders.
+    const bool is_needed = !message.has_slice_pull() && !run->is_slice_obsolete(key.second) &&
                            !context_.catalog.is_held(key.first);
     if (!is_needed && !is_demand(message)) return;
     pb::StoredSlice stored;

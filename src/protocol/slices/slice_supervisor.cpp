@@ -62,8 +62,8 @@ void SliceSupervisor::decline_for_disk_space() {
   decline.set_decline_count(1);
   if (!context_.health.decline_for_disk_space(
           std::move(decline), /*is_frontier=*/slice_index_ == run_.get_progress().saved_count(),
-          std::bind_front(&Run::is_slice_retired, &run_))) {
-    // The slice may have become the frontier, or earlier ones may have retired.
+          std::bind_front(&Run::is_slice_obsolete, &run_))) {
+    // The slice may have become the frontier, or earlier ones may be obsolete.
     return run_.poll_progress(kRetryPeriod);
   }
   context_.runtime.write_log(LogLevel::kWarning,

@@ -52,7 +52,7 @@ void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
   problem.clear_max_tile_count();
   problem.clear_split_solver_indexes();
   const int max_tile_count = get_max_tile_count(model.get_info().tiling);
-  // A gang's coordinator holds several states, and sends each tile in one frame.
+  // A gang's driver holds several states, and sends each tile in one frame.
   const bool is_too_large =
       model.get_info().value_count * int64_t{sizeof(double)} > kMaxBlobSizeBytes;
   if (problem.is_splitting_disabled() || problem.slots_per_solve() > 1 || max_tile_count < 2 ||

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
-#include "gang/core/test_costs.h"
+#include "gang_runtime/core/test_costs.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {

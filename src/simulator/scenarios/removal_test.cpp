@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
-#include "protocol/client/mode_outcome.h"
+#include "protocol/requests/mode_outcome.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {

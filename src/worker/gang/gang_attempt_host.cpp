@@ -5,7 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "gang/core/coordinator.h"
+#include "gang_runtime/core/driver.h"
 #include "scheme/output/output_plan.h"
 
 namespace parareal {
@@ -62,7 +62,7 @@ Result<std::vector<BlobHandle>> commit_files(BlobStore& store, const std::vector
 }  // namespace
 
 GangAttemptHost::~GangAttemptHost() {
-  while (!coordinators_.empty()) stop_coordinator(coordinators_.begin()->first);
+  while (!drivers_.empty()) stop_driver(drivers_.begin()->first);
 }
 
 void GangAttemptHost::start_attempt(GangId gang_id, GangAttemptId attempt_id, const pb::Job& job,
@@ -70,7 +70,7 @@ void GangAttemptHost::start_attempt(GangId gang_id, GangAttemptId attempt_id, co
   CHECK(!find_attempt(gang_id) && !attempts_.contains(attempt_id) && !members.empty(),
         "attempt_id={} has no members, or is not the only one of gang_id={}", attempt_id, gang_id);
   attempts_.emplace(attempt_id, Attempt{gang_id, members});
-  if (const Result<void> status = start_coordinator(gang_id, job.problem()); !status) {
+  if (const Result<void> status = start_driver(gang_id, job.problem()); !status) {
     return fail_locally(attempt_id, status.error());
   }
   SessionPacket packet;
@@ -82,40 +82,40 @@ void GangAttemptHost::start_attempt(GangId gang_id, GangAttemptId attempt_id, co
     peer.set_member_id(member.member_id);
     start.add_member_speeds(member.speed);
   }
-  coordinators_.at(gang_id).session->queue_packet(std::move(packet));
+  drivers_.at(gang_id).session->queue_packet(std::move(packet));
 }
 
-Result<void> GangAttemptHost::start_coordinator(GangId gang_id, const pb::Problem& problem) {
-  if (coordinators_.contains(gang_id)) return {};
+Result<void> GangAttemptHost::start_driver(GangId gang_id, const pb::Problem& problem) {
+  if (drivers_.contains(gang_id)) return {};
   pb::WorkerRequest request;
-  *request.mutable_coordinate_gang()->mutable_links() = services_.link_settings;
-  *request.mutable_coordinate_gang()->mutable_problem() = problem;
-  // A coordinator has no model, so those of all jobs share their workers.
+  *request.mutable_drive_gang()->mutable_links() = services_.link_settings;
+  *request.mutable_drive_gang()->mutable_problem() = problem;
+  // A driver has no model, so those of all jobs share their workers.
   const auto worker = services_.pool.acquire_worker(pb::Job());
   RETURN_IF_ERROR(worker);
-  const auto session = GangSession::start(
-      services_.event_loop, services_.pool, *worker, request,
-      {std::bind_front(&GangAttemptHost::handle_message, this, gang_id),
-       std::bind_front(&GangAttemptHost::handle_coordinator_failure, this, gang_id)});
+  const auto session =
+      GangSession::start(services_.event_loop, services_.pool, *worker, request,
+                         {std::bind_front(&GangAttemptHost::handle_message, this, gang_id),
+                          std::bind_front(&GangAttemptHost::handle_driver_failure, this, gang_id)});
   RETURN_IF_ERROR(session);
-  coordinators_.emplace(gang_id, CoordinatorProcess{problem, *session});
+  drivers_.emplace(gang_id, DriverProcess{problem, *session});
   return {};
 }
 
-void GangAttemptHost::stop_coordinator(GangId gang_id) {
-  auto entry = coordinators_.extract(gang_id);
+void GangAttemptHost::stop_driver(GangId gang_id) {
+  auto entry = drivers_.extract(gang_id);
   if (!entry) return;
-  // Until the coordinator has stopped, it may still write an output.
+  // Until the driver has stopped, it may still write an output.
   entry.mapped().session->end_session(
       [executor = services_.file_executor, queues = std::move(entry.mapped().tasks)] {
         for (const auto& [attempt_id, tasks] : queues) remove_outputs(executor, tasks);
       });
 }
 
-void GangAttemptHost::handle_coordinator_failure(GangId gang_id, const Error& error) {
+void GangAttemptHost::handle_driver_failure(GangId gang_id, const Error& error) {
   const std::optional<GangAttemptId> attempt_id = find_attempt(gang_id);
   if (attempt_id && attempts_.at(*attempt_id).is_running) fail_locally(*attempt_id, error);
-  stop_coordinator(gang_id);
+  stop_driver(gang_id);
 }
 
 std::optional<GangAttemptId> GangAttemptHost::find_attempt(GangId gang_id) const {
@@ -136,12 +136,12 @@ void GangAttemptHost::submit_task(GangAttemptId attempt_id, const pb::Task& task
 
 Result<void> GangAttemptHost::send_task(GangAttemptId attempt_id, const pb::Task& task,
                                         bool must_check_split) {
-  CoordinatorProcess& coordinator = coordinators_.at(attempts_.at(attempt_id).gang_id);
+  DriverProcess& driver = drivers_.at(attempts_.at(attempt_id).gang_id);
   BlobStore& store = services_.store;
   const int64_t diagnostics_size_bytes =
-      count_diagnostic_values(coordinator.problem, task) * int64_t{sizeof(double)};
+      count_diagnostic_values(driver.problem, task) * int64_t{sizeof(double)};
   RETURN_IF_ERROR(
-      store.check_free_space(coordinator.problem.state_size_bytes() + diagnostics_size_bytes));
+      store.check_free_space(driver.problem.state_size_bytes() + diagnostics_size_bytes));
   SubmittedTask submitted_task{nullptr, {store.make_temporary_path()}};
   if (diagnostics_size_bytes > 0)
     submitted_task.output_paths.push_back(store.make_temporary_path());
@@ -159,19 +159,19 @@ Result<void> GangAttemptHost::send_task(GangAttemptId attempt_id, const pb::Task
   *submission.mutable_task() = task;
   for (const auto& path : submitted_task.output_paths) submission.add_output_paths(path);
   submission.set_must_check_split(must_check_split);
-  coordinator.tasks[attempt_id].push_back(std::move(submitted_task));
-  coordinator.session->queue_packet(std::move(packet));
+  driver.tasks[attempt_id].push_back(std::move(submitted_task));
+  driver.session->queue_packet(std::move(packet));
   return {};
 }
 
 void GangAttemptHost::handle_message(GangId gang_id, const pb::GangSessionMessage& message) {
-  CoordinatorProcess& coordinator = coordinators_.at(gang_id);
+  DriverProcess& driver = drivers_.at(gang_id);
   const GangAttemptId attempt_id = message.attempt_id();
   if (message.has_connection_request()) {
-    return member_host_.connect_session(coordinator.session, message.connection_request());
+    return member_host_.connect_session(driver.session, message.connection_request());
   }
   if (message.has_attempt_end()) {
-    if (auto entry = coordinator.tasks.extract(attempt_id))
+    if (auto entry = driver.tasks.extract(attempt_id))
       remove_outputs(services_.file_executor, std::move(entry.mapped()));
   }
   const auto attempt = attempts_.find(attempt_id);
@@ -187,7 +187,7 @@ void GangAttemptHost::handle_message(GangId gang_id, const pb::GangSessionMessag
 
 void GangAttemptHost::commit_output(GangAttemptId attempt_id,
                                     const pb::GangSessionMessage::Output& output) {
-  TaskQueue& tasks = coordinators_.at(attempts_.at(attempt_id).gang_id).tasks.at(attempt_id);
+  TaskQueue& tasks = drivers_.at(attempts_.at(attempt_id).gang_id).tasks.at(attempt_id);
   std::vector<BlobFile> files;
   for (const pb::Blob& blob : output.result().outputs()) {
     if (blob.digest().size() != kDigestSizeBytes || !std::isfinite(output.result().work())) {
@@ -252,18 +252,18 @@ void GangAttemptHost::end_attempt(GangAttemptId attempt_id) {
 void GangAttemptHost::end_gang(GangId gang_id) {
   if (const std::optional<GangAttemptId> attempt_id = find_attempt(gang_id))
     end_attempt(*attempt_id);
-  stop_coordinator(gang_id);
+  stop_driver(gang_id);
 }
 
 GangAttemptHost::TaskQueue GangAttemptHost::stop_attempt(GangAttemptId attempt_id) {
   Attempt& attempt = attempts_.at(attempt_id);
-  const auto coordinator = coordinators_.find(attempt.gang_id);
-  if (!std::exchange(attempt.is_running, false) || coordinator == coordinators_.end()) return {};
+  const auto driver = drivers_.find(attempt.gang_id);
+  if (!std::exchange(attempt.is_running, false) || driver == drivers_.end()) return {};
   SessionPacket packet;
   packet.message.set_attempt_id(attempt_id);
   packet.message.mutable_attempt_end();
-  coordinator->second.session->queue_packet(std::move(packet));
-  return coordinator->second.tasks[attempt_id];
+  driver->second.session->queue_packet(std::move(packet));
+  return driver->second.tasks[attempt_id];
 }
 
 void GangAttemptHost::remove_outputs(const asio::any_io_executor& file_executor, TaskQueue tasks) {

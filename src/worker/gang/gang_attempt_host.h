@@ -1,4 +1,4 @@
-// Runs the coordinators of the gangs that this node leads, and publishes their outputs.
+// Runs the drivers of the gangs that this node leads, and publishes their outputs.
 #pragma once
 
 #include <deque>
@@ -37,10 +37,10 @@ class GangAttemptHost {
     std::vector<std::filesystem::path> output_paths;
   };
   using TaskQueue = std::deque<SubmittedTask>;
-  struct CoordinatorProcess {
+  struct DriverProcess {
     pb::Problem problem;
     std::shared_ptr<GangSession> session;
-    // Those whose output is not written yet. An attempt's entry stays until the coordinator has
+    // Those whose output is not written yet. An attempt's entry stays until the driver has
     // confirmed its end.
     std::map<GangAttemptId, TaskQueue> tasks{};
   };
@@ -50,9 +50,9 @@ class GangAttemptHost {
     bool is_running = true;  // False while its failure waits for earlier outputs.
   };
 
-  Result<void> start_coordinator(GangId gang_id, const pb::Problem& problem);
-  void stop_coordinator(GangId gang_id);
-  void handle_coordinator_failure(GangId gang_id, const Error& error);
+  Result<void> start_driver(GangId gang_id, const pb::Problem& problem);
+  void stop_driver(GangId gang_id);
+  void handle_driver_failure(GangId gang_id, const Error& error);
   std::optional<GangAttemptId> find_attempt(GangId gang_id) const;
   Result<void> send_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split);
   void handle_message(GangId gang_id, const pb::GangSessionMessage& message);
@@ -70,7 +70,7 @@ class GangAttemptHost {
   const GangServices services_;
   GangMemberHost& member_host_;
   const Handlers handlers_;
-  std::map<GangId, CoordinatorProcess> coordinators_;
+  std::map<GangId, DriverProcess> drivers_;
   std::map<GangAttemptId, Attempt> attempts_;
 };
 

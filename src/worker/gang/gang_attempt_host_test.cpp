@@ -328,13 +328,13 @@ TEST_F(GangAttemptTest, PausedIdleWorkerLeavesThePool) {
   EXPECT_TRUE(run_until([&] { return node.pool.get_statistics().process_count == 2; }));
 }
 
-TEST_F(GangAttemptTest, EndOfAGangFreesItsPausedCoordinator) {
+TEST_F(GangAttemptTest, EndOfAGangFreesItsPausedDriver) {
   options_.command.heartbeat_interval = 1h;
   GangTestNode& node = add_node(2);
   solve_first_slice();
   std::ifstream children("/proc/thread-self/children");
   const std::vector<pid_t> process_ids(std::istream_iterator<pid_t>(children), {});
-  // In the order of their start: the host of `model_`, two members and the coordinator.
+  // In the order of their start: the host of `model_`, two members and the driver.
   ASSERT_EQ(process_ids.size(), 4);
   kill(process_ids.back(), SIGSTOP);
   submit_tasks(1);
@@ -380,7 +380,7 @@ TEST_F(GangAttemptTest, PausedModelEndsItsMember) {
   solve_first_slice();
 }
 
-TEST_F(GangAttemptTest, MemberCutOffFromTheCoordinatorIsNamed) {
+TEST_F(GangAttemptTest, MemberCutOffFromTheDriverIsNamed) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   relay_connections(add_node(2));
   add_node(1);

@@ -53,7 +53,7 @@ class GangMemberHost {
 
   // Passes a connection from another node to its member, or closes it.
   void accept_connection(GangMemberId member_id, FileDescriptor socket);
-  // Answers a member's or a coordinator's `request` on its `session`.
+  // Answers a member's or a driver's `request` on its `session`.
   void connect_session(const std::shared_ptr<GangSession>& session,
                        const pb::GangSessionMessage::ConnectionRequest& request);
 

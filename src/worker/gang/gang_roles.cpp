@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "gang/coordinator_worker.h"
+#include "gang_runtime/driver_worker.h"
 #include "worker/process/task_marker.h"
 #include "worker/process/worker_channel.h"
 
@@ -54,12 +54,12 @@ Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>
   return {};
 }
 
-Result<void> GangRoles::serve_coordinator(const pb::GangCoordinatorSettings& settings) {
+Result<void> GangRoles::serve_driver(const pb::GangDriverSettings& settings) {
   const auto session_socket = receive_descriptor();
   RETURN_IF_ERROR(session_socket);
   const auto options = load_link_options(settings.links());
   RETURN_IF_ERROR(options);
-  coordinate_gang(settings.problem(), session_socket->get(), *options);
+  drive_gang(settings.problem(), session_socket->get(), *options);
   malloc_trim(0);
   return {};
 }

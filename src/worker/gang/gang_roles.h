@@ -1,9 +1,9 @@
-// A worker's side of the requests that make it a member or a coordinator.
+// A worker's side of the requests that make it a member or a driver.
 #pragma once
 
 #include <memory>
 
-#include "gang/gang_member.h"
+#include "gang_runtime/gang_member.h"
 
 namespace parareal {
 
@@ -14,7 +14,7 @@ class GangRoles {
   // Both return when the daemon ends the session.
   Result<void> serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
                             const pb::Problem& problem);
-  Result<void> serve_coordinator(const pb::GangCoordinatorSettings& settings);
+  Result<void> serve_driver(const pb::GangDriverSettings& settings);
   // Calls `wait_for_part`, whose duration does not count against a member.
   void wait_for_input(const std::function<void()>& wait_for_part) {
     member_ && *member_ ? (*member_)->wait_for_input(wait_for_part) : wait_for_part();

@@ -1,11 +1,11 @@
-// The daemon's handle on a worker while it is a member or a coordinator.
+// The daemon's handle on a worker while it is a member or a driver.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <memory>
 
-#include "gang/mesh/session_socket.h"
+#include "gang_runtime/mesh/session_socket.h"
 #include "worker/process/worker_pool.h"
 
 namespace parareal {

@@ -6,7 +6,7 @@
 
 namespace parareal {
 
-// Blob transfers and coordinators run in a member's waits, and get 17% of the core while it
+// Blob transfers and drivers run in a member's waits, and get 17% of the core while it
 // computes.
 inline constexpr int kBulkNiceIncrement = 7;
 // Other solves get 10% of the core beside bulk work.

@@ -10,7 +10,7 @@
 #include <array>
 #include <csignal>
 
-#include "gang/mesh/session_socket.h"
+#include "gang_runtime/mesh/session_socket.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {

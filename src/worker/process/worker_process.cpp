@@ -11,7 +11,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "gang/mesh/session_socket.h"
+#include "gang_runtime/mesh/session_socket.h"
 #include "protocol/core/environment.h"
 #include "protocol/core/timing.h"
 #include "transport/connection.h"

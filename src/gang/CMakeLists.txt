@@ -1,2 +1,0 @@
-add_subdirectory(core)
-parareal_add_component(gang DEPENDS parareal_gang_core parareal_transport LAYERS mesh)

@@ -1,0 +1,2 @@
+add_subdirectory(core)
+parareal_add_component(gang_runtime DEPENDS parareal_gang_core parareal_transport LAYERS mesh)

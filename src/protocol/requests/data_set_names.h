@@ -1,0 +1,16 @@
+// Finds and creates the record of a data set's name.
+//
+// A deleted ID is never used again, so a name has a sequence of IDs. Its data set has the first one
+// that is neither deleted nor lost.
+#pragma once
+
+#include "protocol/requests/request_router.h"
+
+namespace parareal {
+
+// Passes `request` to the holders of the data set that it names. An Open request creates that if
+// necessary. `handler` runs once, perhaps before the function returns.
+void route_data_set_request(NodeContext& context, const pb::DataSetRequest& request,
+                            const ResponseHandler& handler);
+
+}  // namespace parareal

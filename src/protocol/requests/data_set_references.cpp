@@ -1,0 +1,121 @@
+#include "protocol/requests/data_set_references.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "common/run_id.h"
+#include "protocol/core/failure.h"
+
+namespace parareal {
+namespace {
+
+using DataSetIds = google::protobuf::RepeatedPtrField<std::string>;
+
+constexpr int kMaxConcurrentLookupCount = 64;
+
+void add_references(NodeContext& context, DataSetIds data_set_ids, const std::string& run_id,
+                    bool is_confirmed, const ResponseHandler& handler) {
+  if (data_set_ids.empty()) return handler({});
+  const std::string data_set_id = *data_set_ids.rbegin();
+  data_set_ids.RemoveLast();
+  pb::ClientRequest request;
+  request.mutable_data_set()->mutable_add_reference()->set_run_id(run_id);
+  request.mutable_data_set()->mutable_add_reference()->set_is_confirmed(is_confirmed);
+  route_request(context, data_set_id, request, [=, &context](pb::ClientResponse response) {
+    if (response.run().has_data_set())
+      return add_references(context, data_set_ids, run_id, is_confirmed, handler);
+    if (response.error_code() != 0 && !has_error(response, ErrorCode::kNotFound))
+      return handler(std::move(response));
+    handler(make_error_response(
+        make_error(ErrorCode::kConflict,
+                   "the job's data_set_id={} is unknown, deleted or lost; import it again{}",
+                   data_set_id, is_confirmed ? ", and submit with a new request ID" : "")));
+  });
+}
+
+void confirm_references(NodeContext& context, const ResponseHandler& handler,
+                        const pb::ClientResponse& submitted) {
+  const std::string& run_id = submitted.run().run_id();
+  const auto handle_confirmation = [=, &context](const pb::ClientResponse& confirmation) {
+    if (confirmation.error_code() == 0) return handler(submitted);
+    if (!has_error(confirmation, ErrorCode::kConflict)) return handler(confirmation);
+    // A deletion has overtaken the creation. The run would otherwise fail with input_lost.
+    pb::ClientRequest request;
+    request.mutable_cancel_run()->set_run_id(run_id);
+    route_request(context, run_id, request,
+                  [=](const pb::ClientResponse&) { handler(confirmation); });
+  };
+  add_references(context, submitted.run().data_set_ids(), run_id, /*is_confirmed=*/true,
+                 handle_confirmation);
+}
+
+class Deletion : public std::enable_shared_from_this<Deletion> {
+ public:
+  Deletion(NodeContext& context, std::string data_set_id, const pb::DataSet& data_set,
+           ResponseHandler handler)
+      : context_(context),
+        data_set_id_(std::move(data_set_id)),
+        references_(data_set.references().begin(), data_set.references().end()),
+        handler_(std::move(handler)) {
+    request_.mutable_data_set()->mutable_delete_data_set();
+  }
+
+  void advance_lookups() {
+    while (!references_.empty() && pending_count_ < kMaxConcurrentLookupCount) {
+      const pb::DataSetReference reference = std::move(references_.back());
+      references_.pop_back();
+      ++pending_count_;
+      pb::ClientRequest request;
+      request.mutable_get_run();
+      route_request(context_, reference.run_id(), request,
+                    std::bind_front(&Deletion::handle_run, shared_from_this(), reference));
+    }
+    if (pending_count_ > 0 || !handler_) return;
+    const auto handle_response =
+        [handler = std::exchange(handler_, nullptr)](const pb::ClientResponse& response) {
+          handler(response.is_run_deleted() ? pb::ClientResponse() : response);
+        };
+    route_request(context_, data_set_id_, request_, handle_response);
+  }
+
+ private:
+  void handle_run(const pb::DataSetReference& reference, const pb::ClientResponse& response) {
+    --pending_count_;
+    if (has_error(response, ErrorCode::kNotFound) ||
+        (response.has_run() &&
+         std::ranges::count(response.run().data_set_ids(), data_set_id_) == 0)) {
+      *request_.mutable_data_set()->mutable_delete_data_set()->add_stale_references() = reference;
+    }
+    context_.runtime.defer([self = shared_from_this()] { self->advance_lookups(); });
+  }
+
+  NodeContext& context_;
+  const std::string data_set_id_;
+  std::vector<pb::DataSetReference> references_;  // Those that are not looked up yet.
+  ResponseHandler handler_;
+  pb::ClientRequest request_;
+  int pending_count_ = 0;
+};
+
+}  // namespace
+
+void submit_with_references(NodeContext& context, const pb::ClientRequest::Submit& request,
+                            const std::function<void(ResponseHandler)>& submit,
+                            const ResponseHandler& handler) {
+  const std::string run_id = compute_run_id(request.request_id());
+  const auto handle_references = [=, &context](const pb::ClientResponse& response) {
+    if (response.error_code() != 0) return handler(response);
+    submit(std::bind_front(confirm_references, std::ref(context), handler));
+  };
+  // A run that exists keeps the data sets with which it was created.
+  add_references(context,
+                 context.catalog.find(run_id) ? DataSetIds() : request.job().data_set_ids(), run_id,
+                 /*is_confirmed=*/false, handle_references);
+}
+
+void delete_data_set(NodeContext& context, const std::string& data_set_id,
+                     const pb::DataSet& data_set, ResponseHandler handler) {
+  std::make_shared<Deletion>(context, data_set_id, data_set, std::move(handler))->advance_lookups();
+}
+
+}  // namespace parareal

@@ -1,0 +1,24 @@
+// Keeps a data set for as long as a run needs it.
+//
+// A submission stores a reference in the data set's register before it creates its run, and
+// confirms it before it acknowledges the run. A deletion looks up the run of each reference, and
+// succeeds only if no reference was added or confirmed since it read them. It has therefore looked
+// up every acknowledged run after that run's creation.
+#pragma once
+
+#include "protocol/requests/request_router.h"
+
+namespace parareal {
+
+// Each `handler` runs once, perhaps before the function returns.
+
+// Calls `submit`, which creates the run of `request`, between the two changes of each data set.
+void submit_with_references(NodeContext& context, const pb::ClientRequest::Submit& request,
+                            const std::function<void(ResponseHandler)>& submit,
+                            const ResponseHandler& handler);
+
+// `data_set` is from any version of the register. Fails with kConflict if a run needs it.
+void delete_data_set(NodeContext& context, const std::string& data_set_id,
+                     const pb::DataSet& data_set, ResponseHandler handler);
+
+}  // namespace parareal

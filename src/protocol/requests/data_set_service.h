@@ -1,0 +1,42 @@
+// Answers the requests of data_set.proto.
+#pragma once
+
+#include "protocol/gossip/load_table.h"
+#include "protocol/requests/part_copier.h"
+#include "protocol/requests/run_listing.h"
+
+namespace parareal {
+
+class DataSetService {
+ public:
+  DataSetService(NodeContext& context, BlobTable& blobs, BlobRestorer& copies,
+                 const LoadTable& loads, RunLister& lister);
+
+  // `handler` runs once, perhaps before the function returns.
+  void handle_request(const pb::DataSetRequest& request, const ResponseHandler& handler);
+  // Succeeds once the blob is in this node's store, where it stays for kUnusedBlobLifetime.
+  void fetch_part(const Digest& digest, const ResponseHandler& handler);
+
+ private:
+  using Blobs = google::protobuf::RepeatedPtrField<pb::Blob>;
+
+  // Each `record` is the answer of the data set's holders to a Get request.
+  void describe_copies(const pb::RunStatus& record, bool includes_blobs,
+                       const ResponseHandler& handler);
+  void store_blobs(const pb::RunStatus& record, const Blobs& blobs, const ResponseHandler& handler);
+  void copy_blobs(const pb::RunStatus& record, const Blobs& blobs, const BlobLocations& locations,
+                  const ResponseHandler& handler);
+  Result<void> check_disk_space(int64_t size_bytes) const;
+  void complete_import(const pb::RunStatus& record, const pb::DataSetContent& content,
+                       const ResponseHandler& handler);
+  void delete_lost_data_set(const std::string& data_set_id, const ResponseHandler& handler);
+
+  NodeContext& context_;
+  BlobTable& blobs_;
+  BlobRestorer& copies_;
+  const LoadTable& loads_;
+  RunLister& lister_;
+  PartCopier copier_{context_};
+};
+
+}  // namespace parareal

@@ -1,0 +1,173 @@
+#include "protocol/requests/run_retry.h"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "common/run_id.h"
+#include "protocol/blobs/job_blobs.h"
+#include "protocol/core/failure.h"
+#include "protocol/placement/model_versions.h"
+#include "protocol/runs/run_directory.h"
+
+namespace parareal {
+namespace {
+
+// After these failures, a saved slice may differ from what a correct computation gives.
+constexpr std::array<std::string_view, 3> kUntrustedFailureCodes{
+    "nondeterministic_model", "split_changes_result", "duplicate_run"};
+
+bool is_retryable(const pb::RunStatus& run) {
+  return run.state() == pb::RUN_STATE_FAILED || run.state() == pb::RUN_STATE_CANCELLED;
+}
+
+pb::Job make_retry_job(const pb::RunStatus& source) {
+  pb::RunDefinition definition;
+  pb::Job& job = *definition.mutable_job() = source.job();
+  const uint64_t definition_hash = compute_definition_hash(definition);
+  job.set_priority(source.control().priority());
+  job.set_deadline_at_ms(source.deadline_at_ms());
+  job.set_is_deadline_infeasible(source.is_deadline_infeasible());
+  job.set_retention_days(source.control().retention_days());
+  pb::RetrySource& retry = *job.mutable_retry_source();
+  retry.set_run_id(source.run_id());
+  retry.set_definition_hash(definition_hash);
+  const bool is_trusted = std::ranges::count(kUntrustedFailureCodes, source.failure().code()) == 0;
+  retry.set_reused_slice_count(is_trusted ? source.accepted_count() : 0);
+  retry.set_retry_count(retry.retry_count() + 1);
+  return job;
+}
+
+class RunRetry : public std::enable_shared_from_this<RunRetry> {
+ public:
+  RunRetry(const Membership& membership, RequestSender send_request,
+           pb::ClientRequest::RetryRun request, ResponseHandler handler)
+      : membership_(membership),
+        send_request_(std::move(send_request)),
+        request_(std::move(request)),
+        handler_(std::move(handler)) {}
+
+  void start() { read_run(compute_run_id(request_.request_id()), &RunRetry::handle_earlier_retry); }
+
+ private:
+  void read_run(const std::string& run_id, void (RunRetry::*handle_run)(pb::ClientResponse)) {
+    pb::ClientRequest request;
+    request.mutable_get_run()->set_run_id(run_id);
+    request.mutable_get_run()->set_include_job(true);
+    send_request_(request, std::bind_front(handle_run, shared_from_this()));
+  }
+
+  void refuse_request(const Error& error) { handler_(make_error_response(error)); }
+
+  void handle_earlier_retry(pb::ClientResponse response) {
+    if (response.is_run_deleted()) {
+      return refuse_request(make_error(
+          ErrorCode::kConflict,
+          "the retry of run_id={} with request_id={:?} was deleted; expected a new request ID",
+          request_.run_id(), request_.request_id()));
+    }
+    if (has_error(response, ErrorCode::kNotFound))
+      return read_run(request_.run_id(), &RunRetry::handle_source);
+    if (!response.has_run()) return handler_(std::move(response));
+    if (response.run().retry_source().run_id() != request_.run_id()) {
+      return refuse_request(make_error(
+          ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is no retry of {}",
+          request_.request_id(), response.run().run_id(), request_.run_id()));
+    }
+    // The earlier request may not have confirmed the references to the job's data sets.
+    job_ = response.run().job();
+    submit_job();
+  }
+
+  void handle_source(pb::ClientResponse response) {
+    if (!response.has_run()) return handler_(std::move(response));
+    const pb::RunStatus& source = response.run();
+    if (!is_retryable(source)) {
+      return refuse_request(make_error(
+          ErrorCode::kConflict, "run_id={} {}; expected a failed or cancelled run", source.run_id(),
+          source.state() == pb::RUN_STATE_COMPLETE ? "is complete" : "has not ended"));
+    }
+    failure_code_ = source.failure().code();
+    job_ = make_retry_job(source);
+    if (job_.retry_source().reused_slice_count() > 0)
+      thinned_slice_count_ = source.thinned_slice_count();
+    if (const auto failure = find_version_failure(membership_, job_.problem())) {
+      return refuse_request(make_error(ErrorCode::kConflict, "run_id={} cannot be retried: {}",
+                                       source.run_id(), failure->message()));
+    }
+    if (!job_.awaits_predecessor()) return gather_inputs();
+    if (!request_.predecessor_run_id().empty())
+      job_.set_predecessor_run_id(request_.predecessor_run_id());
+    awaited_run_id_ = job_.predecessor_run_id();
+    read_run(awaited_run_id_, &RunRetry::handle_predecessor);
+  }
+
+  // Follows the predecessor's retries to the first one that can supply a final state.
+  void handle_predecessor(pb::ClientResponse response) {
+    if (response.is_run_deleted() || is_retryable(response.run())) {
+      if (response.has_run()) awaited_run_id_ = response.run().run_id();
+      job_.set_predecessor_run_id(
+          compute_run_id(format_retry_request_id(job_.predecessor_run_id())));
+      return read_run(job_.predecessor_run_id(), &RunRetry::handle_predecessor);
+    }
+    if (response.has_run()) return gather_inputs();
+    if (!has_error(response, ErrorCode::kNotFound)) return handler_(std::move(response));
+    refuse_request(make_error(ErrorCode::kConflict,
+                              "run_id={} continues run {}, which has no final state; retry that "
+                              "run first, unless it was deleted",
+                              request_.run_id(), awaited_run_id_));
+  }
+
+  void gather_inputs() {
+    pb::ClientRequest request;
+    request.mutable_renew_uploads()->set_searches_cluster(true);
+    for (const JobBlob& input : list_job_blobs(job_))
+      request.mutable_renew_uploads()->add_digests(input.blob.digest());
+    send_request_(request, std::bind_front(&RunRetry::handle_inputs, shared_from_this()));
+  }
+
+  void handle_inputs(pb::ClientResponse response) {
+    if (response.error_code() != 0) return handler_(std::move(response));
+    if (response.missing_digests().empty()) return submit_job();
+    refuse_request(make_error(
+        failure_code_ == "input_lost" ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+        "no live node has the input sha256={} of run_id={}; if it is lost, submit the job again",
+        format_hex(response.missing_digests(0)), request_.run_id()));
+  }
+
+  void submit_job() {
+    pb::ClientRequest request;
+    request.mutable_submit()->set_request_id(request_.request_id());
+    request.mutable_submit()->set_has_default_cpu_class(true);
+    request.mutable_submit()->set_thinned_slice_count(thinned_slice_count_);
+    *request.mutable_submit()->mutable_job() = job_;
+    send_request_(request, std::bind_front(&RunRetry::handle_submission, shared_from_this()));
+  }
+
+  void handle_submission(pb::ClientResponse response) {
+    // A concurrent attempt may have read the source before an update, or with fewer saved slices.
+    if (has_error(response, ErrorCode::kConflict) && !std::exchange(has_restarted_, true))
+      return start();
+    handler_(std::move(response));
+  }
+
+  const Membership& membership_;
+  RequestSender send_request_;
+  pb::ClientRequest::RetryRun request_;
+  ResponseHandler handler_;
+  pb::Job job_;
+  std::string failure_code_;
+  int thinned_slice_count_ = 0;
+  bool has_restarted_ = false;
+  std::string awaited_run_id_;  // The latest of the predecessor and its retries.
+};
+
+}  // namespace
+
+void retry_run(const Membership& membership, RequestSender send_request,
+               const pb::ClientRequest::RetryRun& request, ResponseHandler handler) {
+  std::make_shared<RunRetry>(membership, std::move(send_request), request, std::move(handler))
+      ->start();
+}
+
+}  // namespace parareal

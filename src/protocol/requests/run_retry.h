@@ -1,0 +1,18 @@
+// Makes a new run of a failed or cancelled one. Its holders import the saved slices
+// (record/slice_importer.h).
+#pragma once
+
+#include "protocol/requests/request_router.h"
+
+namespace parareal {
+
+// Serves a request as ClientService::handle_request does.
+using RequestSender =
+    std::function<void(const pb::ClientRequest& request, ResponseHandler handler)>;
+
+// `handler` runs once, perhaps before the function returns. Repeating a request is safe, also after
+// the retried run is deleted.
+void retry_run(const Membership& membership, RequestSender send_request,
+               const pb::ClientRequest::RetryRun& request, ResponseHandler handler);
+
+}  // namespace parareal
