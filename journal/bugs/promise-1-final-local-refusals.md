@@ -17,3 +17,11 @@ cover, and a node whose model files are a minority's.
 **A replaced file.** A node whose model file was replaced after its start still answered 409. It cannot know whether the other nodes' files
 were replaced too, so it now answers 503. The client ends with exit code 2 if all nodes that answer, and at least two, say so. A client with one URL
 waits for its retry timeout. The test is `test_node_with_replaced_model_file_does_not_refuse_job_finally`.
+
+## A truncated input
+
+**Found by** `test_history_of_a_night_has_no_violation`, which failed once: a node refused a job that another accepted, with "has size_bytes=10; expected 16 from its shape".
+
+**Cause.** A restarted node takes a blob's size from its file. After a failed validation it hashed the job's inputs, but not if the error was `invalid_argument`, as this one is.
+
+**Fix.** It hashes them after every refusal, off the event loop. **Test:** `test_damaged_input_is_no_reason_to_refuse_a_job`.

@@ -104,12 +104,12 @@ Result<api::BlobContent> open_verified_blob(BlobStore& store, const Result<BlobH
       }};
 }
 
-// A client uploads no input that the store has, so a damaged one must leave the store.
+// A client uploads no input that the store has, so a damaged one must leave the store. Any
+// refusal may be due to one: a truncated file seems to contradict its shape.
 void discard_damaged_inputs(const BackendServices& services, const pb::Problem& problem,
                             const api::Callback<CompletedProblem>& callback,
                             Result<CompletedProblem> completed) {
-  if (completed || completed.error().code == ErrorCode::kInvalidArgument)
-    return callback(std::move(completed));
+  if (completed) return callback(std::move(completed));
   const auto verify_inputs = [&store = services.store, problem, completed] {
     Error error = completed.error();
     for (const pb::ModelInput& input : problem.model().inputs()) {
