@@ -22,7 +22,7 @@ TEST(FullDiskTest, IdleNodesWithoutSpaceAdmitNoRunUntilTheyHaveSpaceAgain) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(FullDiskTest, DISABLED_NodeWithSpaceAgainSolvesNoSliceThatAnotherHasSaved) {
+TEST(FullDiskTest, NodeWithSpaceAgainSolvesNoSliceThatAnotherHasSaved) {
   Scenario scenario({.node_count = 3,
                      .problem = {.step_count = 200, .slice_count = 20, .tolerance = 0},
                      .solve_duration = 1500ms});
