@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     recording.add_argument(
         "--edited-model", action="store_true", help="submit versions of a Python model too"
     )
+    recording.add_argument("--method", help="replace the method of the jobs that choose one")
     recording.add_argument("--seed", type=int, default=1)
 
     parser = argparse.ArgumentParser(prog="python3 -m tests.history", description=__doc__)
@@ -100,6 +101,7 @@ def make_recorder_options(arguments: argparse.Namespace) -> RecorderOptions:
             arguments.retention,
             arguments.edited_model,
             arguments.command == "local" and arguments.night,
+            arguments.method,
         ),
         arguments.analysts,
         arguments.readers,

@@ -95,6 +95,7 @@ class Workload:
     has_retention: bool = False
     has_edited_model: bool = False
     has_night_keys: bool = False  # Data sets, delivery, thinning and run control.
+    method: str | None = None  # Of every job that has a [scheme] table.
 
     def generate_jobs(self, name_prefix: str, seed: int, first_index: int) -> Iterator[JsonObject]:
         """Yields jobs with distinct names, cycling through the variants from `first_index`."""
@@ -105,6 +106,8 @@ class Workload:
             if index % 2 == 0:
                 job["output"] = _OUTPUT
             job |= _SCHEMES[index % len(_SCHEMES)]
+            if "scheme" in job and self.method:
+                job["scheme"] = {"method": self.method}
             if "scheme" in job and (settings := _SEGMENT_SETTINGS[index % len(_SEGMENT_SETTINGS)]):
                 segment_slice_count, job["splitting"] = settings
                 job["scheme"] = job["scheme"] | {"segment_slices": segment_slice_count}
