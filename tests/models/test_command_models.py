@@ -196,6 +196,13 @@ def test_slices_without_a_copy_are_recomputed(
     assert read_files(tmp_path / "after") == read_files(tmp_path / "before")
 
 
+def test_short_launches_start_no_gang(cluster: Cluster, tmp_path: Path) -> None:
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", steps=24, slices=12))
+    for index in range(len(cluster.nodes)):
+        assert f"gang starts: run_id={run_id}" not in cluster.read_log(index)
+        assert f"task failed: run_id={run_id}" not in cluster.read_log(index)
+
+
 def test_continuations_inherit_the_model(cluster: Cluster, tmp_path: Path) -> None:
     def write_continuation(source: object, **model: Any) -> Path:
         job = {"steps": 4, "slices": 2, "continue_from": source, "model": model}
