@@ -4,7 +4,8 @@ parareal_add_component(ocean_heat DEPENDS parareal_common TEST_DEPENDS parareal_
 # g++ 12 vectorizes the setup and layout conversion loops only at -O3.
 set_source_files_properties(basin/block_layout.cpp support/distance_transform.cpp
                             problem/generated_currents.cpp coarse/deep_levels.cpp
-                            coarse/multirate_solver.cpp support/poisson_solver.cpp
+                            coarse/mixed_layer.cpp coarse/multirate_solver.cpp
+                            support/poisson_solver.cpp
                             PROPERTIES SKIP_PRECOMPILE_HEADERS ON
                                        COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
 

@@ -16,6 +16,7 @@ namespace parareal::ocean_heat {
 namespace {
 
 constexpr int kRepetitionCount = 5;
+constexpr int kSegmentSliceCount = 4;  // Of a solve at an accuracy level.
 
 // Returns the sorted results of kRepetitionCount calls of measure().
 template <typename Function>
@@ -37,11 +38,10 @@ void print_timing(std::string_view label, std::string_view unit, double scale,
 
 // Returns the cost in physics cell updates.
 int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state,
-                         std::span<double> reduced_state) {
-  if (reduced_state.empty())
-    return solver.advance_state(state, kBenchmarkStepIndex, kSliceStepCount);
+                         std::span<double> reduced_state, int64_t step_count) {
+  if (reduced_state.empty()) return solver.advance_state(state, kBenchmarkStepIndex, step_count);
   solver.restrict_state(state, reduced_state);
-  const int64_t cost = solver.advance_state(reduced_state, kBenchmarkStepIndex, kSliceStepCount);
+  const int64_t cost = solver.advance_state(reduced_state, kBenchmarkStepIndex, step_count);
   solver.prolong_state(reduced_state, state);
   return cost;
 }
@@ -51,9 +51,11 @@ void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>&
   const Grid& grid = integrator.get_basin().grid;
   Gang gang(grid);
   const CoarseSolverSet coarse = make_benchmark_solvers(integrator);
-  // The accuracy levels, which come last, are `multirate` with other step limits.
-  for (const auto& solver :
-       std::span(coarse.solvers).first(coarse.solvers.size() - coarse.accuracy_level_count)) {
+  for (int index = 0; const auto& solver : coarse.solvers) {
+    // The accuracy levels come last. Runs at the default tolerance use those from 5 to 9.
+    const auto level_index = index++ - (std::ssize(coarse.solvers) - coarse.accuracy_level_count);
+    if (level_index >= 0 && level_index != 5 && level_index != 7 && level_index != 9) continue;
+    const int64_t step_count = (level_index >= 0 ? kSegmentSliceCount : 1) * kSliceStepCount;
     const PararealCoarseSolver description = solver->get_description();
     std::vector<double> reduced_state(description.reduced_value_count);
     int64_t cost = 0;
@@ -62,17 +64,20 @@ void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>&
       const double fine_time_s = measure_cpu_time_s(
           [&] { integrator.advance_fine(gang, state, kBenchmarkStepIndex, kSliceStepCount); });
       state = start;
-      const double time_s =
-          measure_cpu_time_s([&] { cost = run_coarse_solve(*solver, state, reduced_state); });
+      const double time_s = static_cast<double>(kSliceStepCount) / static_cast<double>(step_count) *
+                            measure_cpu_time_s([&] {
+                              cost = run_coarse_solve(*solver, state, reduced_state, step_count);
+                            });
       return std::pair(time_s / fine_time_s, time_s);
     });
     const double charge =
-        static_cast<double>(cost) / static_cast<double>(kSliceStepCount * grid.count_wet_cells());
+        static_cast<double>(cost) / static_cast<double>(step_count * grid.count_wet_cells());
     const auto [relative_time, time_s] = samples[kRepetitionCount / 2];
     fmt::print(
         "{:<22} {:6.1f} ms per slice; of a fine solve: CPU time {:.3f}, charge {:.3f}, ratio "
         "{:.2f}\n",
-        description.name, 1e3 * time_s, relative_time, charge, relative_time / charge);
+        level_index >= 0 ? fmt::format("accuracy-level-{}", level_index) : description.name,
+        1e3 * time_s, relative_time, charge, relative_time / charge);
   }
 }
 

@@ -217,6 +217,25 @@ TEST_F(OceanHeatTest, ResultHasTheDigestOfThisVersion) {
             "9c9d16da05a4c750da35841486cca6de6c376c444a5343ae98b581f0c97a5293");
 }
 
+// Stored runs replay their coarse solves, so a change of this digest requires a new coarse_version.
+TEST_F(OceanHeatTest, CoarseResultsHaveTheDigestOfThisVersion) {
+  *problem_.mutable_model()->mutable_parameters(0) =
+      make_integers_parameter("grid", std::array<int64_t, 3>{45, 14, 20});
+  add_parameter(make_boolean_parameter("weather", true));
+  const std::unique_ptr<ModelInstance> instance = *create_instance();
+  const State start = *solve_to_step(*instance, problem_, 7000);
+  State results;
+  for (int index = 0; index < instance->get_coarse_solver_count(); ++index) {
+    if (instance->get_reduced_value_count(index) > 0) continue;
+    State state = start;
+    results.push_back(*instance->advance_coarse(index, state, 7000, 400));
+    results.insert(results.end(), state.begin(), state.end());
+  }
+  EXPECT_STREQ(get_model().coarse_version, "9");
+  EXPECT_EQ(format_hex(compute_digest(std::span(results))),
+            "fba48b98e5e87e7334c7d9bbda9d3ce79317677784a012b6a32518b522aa4d96");
+}
+
 TEST_F(OceanHeatTest, TrueErrorIsWithinTheCertifiedBound) {
   *problem_.add_scheme_options() = make_text_parameter("method", "multilevel");
   add_parameter(make_boolean_parameter("weather", true));

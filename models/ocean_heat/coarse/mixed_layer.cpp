@@ -162,10 +162,11 @@ Step MixedLayer::make_step(const PlannedStep& planned) const {
   return step;
 }
 
-double MixedLayer::compute_span(const PlannedStep& planned, const Step& step, RowSpan span) {
+double MixedLayer::compute_span(const PlannedStep& planned, const Step& step, RowSpan span,
+                                const void* prefetch_address) {
   const Subdomain& subdomain = partition_.subdomain;
-  const MultistepResult result =
-      solve_.kernels.run_multistep_step(subdomain.get_view(), step, planned.multistep, span);
+  const MultistepResult result = solve_.kernels.run_multistep_step(
+      subdomain.get_view(), step, planned.multistep, span, prefetch_address);
   write_boundary_values(subdomain, {step.output, 0, partition_.mixed_level_count}, span,
                         static_cast<double>(planned.fine_steps.get_end_index()));
   has_inversion_below_ |= result.has_inversion_below;
@@ -178,11 +179,31 @@ void MixedLayer::run_unsplit_steps(std::span<const PlannedStep> steps) {
   std::array<Step, kMaxSkewedStepCount> kernel_steps;
   for (size_t index = 0; index < steps.size(); ++index)
     kernel_steps[index] = make_step(steps[index]);
+  // Only the leading step finds its rows outside the cache. Each step therefore prefetches
+  // its next row of one field.
+  const BlockLayout& layout = partition_.subdomain.get_layout();
+  const FaceVelocities& velocities = partition_.subdomain.get_view().velocities;
+  const PlannedStep& second_step = steps[steps.size() > 1 ? 1 : 0];
+  const auto get_prefetch_address = [&](int lag, RowSpan span) -> const void* {
+    const int y_index = std::min(span.y_index + lag + 1, layout.row_count - 1);
+    const int64_t index = layout.get_cell_index(span.x_begin, y_index, 0);
+    const int64_t north_index =
+        layout.get_cell_index(span.x_begin, std::min(y_index + 1, layout.row_count - 1), 0);
+    const std::array<const void*, 8> addresses = {steps[0].input + north_index,
+                                                  steps[0].multistep.old_increments + index,
+                                                  divergences_ + index,
+                                                  steps[0].output + index,
+                                                  second_step.multistep.increments + index,
+                                                  &velocities.eastward[index],
+                                                  &velocities.northward[north_index],
+                                                  second_step.output + index};
+    return addresses[lag % addresses.size()];
+  };
   double cost = 0;
-  visit_skewed_spans(partition_.subdomain.get_layout(), static_cast<int>(steps.size()),
-                     [&](int index, RowSpan span) {
-                       cost += compute_span(steps[index], kernel_steps[index], span);
-                     });
+  visit_skewed_spans(layout, static_cast<int>(steps.size()), [&](int index, RowSpan span) {
+    cost +=
+        compute_span(steps[index], kernel_steps[index], span, get_prefetch_address(index, span));
+  });
   solve_.gang.report_work(cost);
 }
 
@@ -199,8 +220,9 @@ void MixedLayer::run_split_steps(std::span<const PlannedStep> steps, const Level
   };
   const auto compute_region = [&](int64_t index, const Region& region) {
     const Step step = make_step(steps[index]);
-    return sum_over_rows(region,
-                         [&](RowSpan span) { return compute_span(steps[index], step, span); });
+    return sum_over_rows(region, [&](RowSpan span) {
+      return compute_span(steps[index], step, span, /*prefetch_address=*/step.input);
+    });
   };
   const Sweep sweep{std::ssize(steps), get_input, list_column_fields, compute_region};
   run_shifted_sweeps(solve_.gang, *solve_.shift_planner, partition_.subdomain, {&sweep, 1});

@@ -43,7 +43,8 @@ class MixedLayer {
   PlannedStep plan_step(StepInterval steps, const LevelTrajectory& below);
   Step make_step(const PlannedStep& planned) const;
   // Returns the cost.
-  double compute_span(const PlannedStep& planned, const Step& step, RowSpan span);
+  double compute_span(const PlannedStep& planned, const Step& step, RowSpan span,
+                      const void* prefetch_address);
   void run_unsplit_steps(std::span<const PlannedStep> steps);
   void run_split_steps(std::span<const PlannedStep> steps, const LevelTrajectory& below);
   // Adds weight * the last level of `field` to the two-dimensional `sum`.

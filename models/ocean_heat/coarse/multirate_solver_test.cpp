@@ -64,9 +64,10 @@ TEST_P(MultirateGridsTest, CostCoversEveryKernelCallAndItsAlgebra) {
     }
   };
   kernels.run_multistep_step = [](const BasinView& basin, const Step& step,
-                                  const MultistepStep& multistep, RowSpan span) {
+                                  const MultistepStep& multistep, RowSpan span,
+                                  const void* address) {
     count_cells(basin.stencil, span, 0, kMaxLevelCount);
-    return get_fastest_kernels().run_multistep_step(basin, step, multistep, span);
+    return get_fastest_kernels().run_multistep_step(basin, step, multistep, span, address);
   };
   kernels.run_level_stage = [](const LevelView& view, const LevelStage& stage, RowSpan span) {
     count_cells(*view.stencil, span, view.level, 1);

@@ -18,8 +18,8 @@ struct Step {
   ForcingSample forcing;
 };
 
-// The columns that a block's levels need as scratch memory in an implicit step.
-inline constexpr int kImplicitScratchColumnCount = 4 * kBlockWidth;
+// The columns that the levels of two blocks need as scratch memory in an implicit step.
+inline constexpr int kImplicitScratchColumnCount = 13 * kBlockWidth;
 
 // The largest sums of off-diagonal coefficients in any cell, per second of model time, with the
 // currents at full strength. An explicit step is monotone if its duration * rate <= 1.
@@ -39,9 +39,11 @@ struct Kernels {
   // counts as an update of every cell of its column.
   int64_t (*run_imex_step)(const BasinView& basin, const Step& step, RowSpan span, double* scratch);
 
-  // The multirate solver's kernels. `step.duration_s` is the fine step's.
+  // The multirate solver's kernels. `step.duration_s` is the fine step's. The first one also
+  // prefetches 8 bytes per cell of the span, from `prefetch_address` on.
   MultistepResult (*run_multistep_step)(const BasinView& basin, const Step& step,
-                                        const MultistepStep& multistep, RowSpan span);
+                                        const MultistepStep& multistep, RowSpan span,
+                                        const void* prefetch_address);
   int64_t (*run_level_stage)(const LevelView& view, const LevelStage& stage, RowSpan span);
   // Returns whether the level below is warmer anywhere in `region`.
   bool (*compute_vertical_increments)(const LevelView& view, const VerticalExchange& exchange,

@@ -74,26 +74,28 @@ class LevelRow {
   RowCoefficients row_;
 };
 
-template <LevelKind kKind>
+// Whether the stage has the fields of `above`, and a weight other than 1, are template arguments,
+// because branches on them would take the loop's registers.
+template <LevelKind kKind, bool kHasAbove, bool kHasWeight>
 Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int64_t x_index) {
   const int64_t index = row.get_column_index(x_index);
   const Vector centre = load_vector(stage.input + index);
   Vector vertical = stage.earlier_weight * load_vector(stage.earlier_increments + index) +
                     stage.later_weight * load_vector(stage.later_increments + index);
-  if (stage.above.later != nullptr) {
+  if constexpr (kHasAbove)
     vertical += stage.above.weight * compute_adjacent_difference(stage.above, index, centre);
-  }
   const Vector euler =
       centre + (row.compute_horizontal_increment<kKind>(x_index, centre) + vertical);
   const Vector previous = load_vector(stage.previous + index);
   const Vector change = stage.euler_weight * (euler - previous);
-  if (stage.weight == 1) return previous + change;
+  if constexpr (!kHasWeight) return previous + change;
   const Vector start = load_vector(stage.start + index);
   return start + stage.weight * ((previous - start) + change);
 }
 
-[[gnu::flatten]] static int64_t run_level_stage(const LevelView& view, const LevelStage& arguments,
-                                                RowSpan span) {
+template <bool kHasAbove, bool kHasWeight>
+int64_t compute_stage_row(const LevelView view, const LevelStage& arguments, RowSpan span) {
+  constexpr int kPrefetchRowCount = 2;
   const LevelStage stage = arguments;  // No store can alias the copy, so it stays in registers.
   const LevelRow row(view, stage, span.y_index);
   const int level = view.level;
@@ -103,28 +105,56 @@ Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int64_
   int64_t interior_count = 0;
   Vector update_counts{};
   double* output = stage.output + row.get_column_index(0);
-  const auto get_block = [](int x_index) { return static_cast<unsigned>(x_index) / kBlockWidth; };
+  // A macro step's first stage finds none of the level's fields in the cache.
+  const BlockLayout layout = view.stencil->layout;
+  const int64_t prefetch_index =
+      layout.get_column_index(0, std::min(span.y_index + kPrefetchRowCount, layout.row_count - 1));
+  const auto prefetch_fields = [&](int64_t x_index) {
+    const int64_t index = prefetch_index + x_index;
+    prefetch_line(stage.input + index + layout.row_stride);
+    prefetch_line(stage.output + index);
+    prefetch_line(stage.earlier_increments + index);
+    prefetch_line(stage.later_increments + index);
+    prefetch_line(view.eastward + index);
+    prefetch_line(view.northward + index + layout.row_stride);
+  };
+  const auto get_block = [](int64_t x_index) {
+    return static_cast<uint64_t>(x_index) / kBlockWidth;
+  };
   for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end;) {
-    int interior_end = x_index;
-    while (x_index >= span.x_begin && interior_end + kLaneCount <= span.x_end &&
-           level < open_level_counts[get_block(interior_end)]) {
-      interior_end += kLaneCount;
+    if (x_index >= span.x_begin) [[likely]] {
+      int64_t index = x_index;
+      for (; index <= span.x_end - kLaneCount && level < open_level_counts[get_block(index)];
+           index += kLaneCount) [[likely]] {
+        prefetch_fields(index);
+        store_vector(
+            output + index,
+            compute_stage_output<LevelKind::kInterior, kHasAbove, kHasWeight>(row, stage, index));
+      }
+      interior_count += index - x_index;
+      x_index = static_cast<int>(index);
     }
-    interior_count += interior_end - x_index;
-    for (int64_t index = x_index; index < interior_end; index += kLaneCount) {
-      store_vector(output + index, compute_stage_output<LevelKind::kInterior>(row, stage, index));
-    }
-    x_index = interior_end;
     if (x_index < span.x_end && level < level_counts[get_block(x_index)]) {
       const LaneRange lanes(span.x_begin - x_index, span.x_end - x_index);
-      lanes.store_lanes(output + x_index,
-                        compute_stage_output<LevelKind::kAny>(row, stage, x_index));
+      lanes.store_lanes(
+          output + x_index,
+          compute_stage_output<LevelKind::kAny, kHasAbove, kHasWeight>(row, stage, x_index));
       update_counts +=
           lanes.select_lanes(row.mask_dry<LevelKind::kAny>(x_index, broadcast_value(1)), Vector{});
     }
     x_index += kLaneCount;
   }
   return interior_count + static_cast<int64_t>(sum_lanes(update_counts));
+}
+
+[[gnu::flatten]] static int64_t run_level_stage(const LevelView& view, const LevelStage& stage,
+                                                RowSpan span) {
+  if (stage.above.later != nullptr) {
+    return stage.weight == 1 ? compute_stage_row<true, false>(view, stage, span)
+                             : compute_stage_row<true, true>(view, stage, span);
+  }
+  return stage.weight == 1 ? compute_stage_row<false, false>(view, stage, span)
+                           : compute_stage_row<false, true>(view, stage, span);
 }
 
 [[gnu::flatten]] static bool compute_vertical_increments(const LevelView& view,

@@ -1,8 +1,7 @@
 // The multirate solver's kernels. multirate_steps.h has their formulas.
 #pragma once
 
-#include "ocean_heat/kernels/column_group.h"
-#include "ocean_heat/kernels/imex_step.h"
+#include "ocean_heat/kernels/vertical_solver.h"
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
 
@@ -28,10 +27,13 @@ class MultistepRightSide {
         last_level_(basin.stencil.layout.level_count - 1),
         surface_index_(basin.stencil.layout.get_surface_index(group.get_column_index())) {}
 
-  template <LevelKind kKind>
+  template <LevelKind kKind, LevelPosition kPosition>
   Vector compute_value(int level, Vector centre, Vector lower_flux) {
     const int64_t cell_index = surface_index_ + int64_t{level} * kBlockWidth;
-    const Vector increment = compute_explicit_increment<kKind>(level, centre);
+    Vector increment = group_.compute_horizontal_increment<kKind>(level, centre);
+    if (is_surface<kPosition>(level)) increment -= restoring_weight_ * centre;
+    if (kPosition == LevelPosition::kAny ? level == last_level_ : kPosition == LevelPosition::kLast)
+      increment += compute_bottom_increment<kKind>(centre);
     const Vector divergence = duration_s_ * group_.get_level_coefficients(level).inverse_thickness *
                               (lower_flux - upper_flux_);
     upper_flux_ = lower_flux;
@@ -41,7 +43,7 @@ class MultistepRightSide {
          multistep_.trend_weight * load_vector(multistep_.old_increments + cell_index));
     group_.store_lanes<kKind>(multistep_.increments + cell_index, increment);
     group_.store_lanes<kKind>(multistep_.divergences + cell_index, divergence);
-    if (level == 0) sum += group_.compute_surface_increment(Vector{});
+    if (is_surface<kPosition>(level)) sum += group_.compute_surface_increment(Vector{});
     return centre + multistep_.step_count * sum;
   }
 
@@ -51,20 +53,15 @@ class MultistepRightSide {
 
  private:
   template <LevelKind kKind>
-  Vector compute_explicit_increment(int level, Vector centre) {
-    Vector increment = group_.compute_horizontal_increment<kKind>(level, centre);
-    if (level == 0) increment -= restoring_weight_ * centre;
-    if (kKind == LevelKind::kAny && level == last_level_) {
-      difference_below_ =
-          compute_adjacent_difference(multistep_.below, group_.get_column_index(), centre);
-      double* sums = multistep_.last_level_sums + group_.get_column_index();
-      group_.store_lanes<kKind>(sums, load_vector(sums) + multistep_.sum_weight * centre);
-      increment += multistep_.below.weight * difference_below_;
-    }
-    return increment;
+  Vector compute_bottom_increment(Vector centre) {
+    difference_below_ =
+        compute_adjacent_difference(multistep_.below, group_.get_column_index(), centre);
+    double* sums = multistep_.last_level_sums + group_.get_column_index();
+    group_.store_lanes<kKind>(sums, load_vector(sums) + multistep_.sum_weight * centre);
+    return multistep_.below.weight * difference_below_;
   }
 
-  MultistepStep multistep_;  // A copy, which no store can alias.
+  const MultistepStep& multistep_;
   const ColumnGroup& group_;
   double duration_s_;
   double restoring_weight_;
@@ -75,33 +72,47 @@ class MultistepRightSide {
 };
 
 [[gnu::flatten]] static MultistepResult run_multistep_step(const BasinView& basin, const Step& step,
-                                                           const MultistepStep& multistep,
-                                                           RowSpan span) {
+                                                           const MultistepStep& arguments,
+                                                           RowSpan span,
+                                                           const void* prefetch_address) {
+  const MultistepStep multistep = arguments;  // No store can alias the copy.
   const double implicit_duration_s = multistep.end_weight * multistep.step_count * step.duration_s;
-  Vector update_counts{};  // Integers, so the order of summation does not matter.
   Vector max_inversions{};
-  visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
-    MultistepRightSide right_side(basin, multistep, group);
-    if (implicit_duration_s > 0) {
-      update_counts +=
-          VerticalSolver(group, implicit_duration_s, multistep.scratch)
-              .solve_columns([&]<LevelKind kKind>(int level, Vector centre, Vector lower_flux) {
-                return right_side.compute_value<kKind>(level, centre, lower_flux);
-              });
-    } else {
-      group.visit_levels_downward(0, [&]<LevelKind kKind>(int level) {
-        const Vector centre = group.load_input(level);
-        const Vector lower_flux =
-            group.compute_vertical_flux<kKind>(level, group.load_input(level + 1) - centre);
-        group.store_output<kKind>(level,
-                                  right_side.compute_value<kKind>(level, centre, lower_flux));
-      });
+  int64_t update_count = 0;
+  auto prefetch_vector = [address = static_cast<const char*>(prefetch_address)]() mutable {
+    prefetch_line(std::exchange(address, address + sizeof(Vector)));
+  };
+  if (implicit_duration_s > 0) {
+    update_count = solve_row_groups(
+        basin, step, span, implicit_duration_s, multistep.scratch,
+        [&](const ColumnGroup& group, VerticalSolver& solver) {
+          MultistepRightSide right_side(basin, multistep, group);
+          solver.start_solve([&]<LevelKind kKind, LevelPosition kPosition>(int level, Vector centre,
+                                                                           Vector lower_flux) {
+            prefetch_vector();
+            return right_side.compute_value<kKind, kPosition>(level, centre, lower_flux);
+          });
+          max_inversions = select_max(right_side.get_difference_below(), max_inversions);
+        });
+  } else {
+    Vector update_counts{};  // Integers, so the order of summation does not matter.
+    visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
+      MultistepRightSide right_side(basin, multistep, group);
+      visit_column_levels(
+          basin.stencil, group, [&]<LevelKind kKind, LevelPosition kPosition>(int level) {
+            prefetch_vector();
+            const Vector centre = group.load_input(level);
+            const Vector lower_flux =
+                group.compute_vertical_flux<kKind>(level, group.load_input(level + 1) - centre);
+            group.store_output<kKind>(
+                level, right_side.compute_value<kKind, kPosition>(level, centre, lower_flux));
+          });
       update_counts += group.get_level_counts();
-    }
-    max_inversions = select_max(right_side.get_difference_below(), max_inversions);
-  });
-  return {static_cast<int64_t>(sum_lanes(update_counts)),
-          has_positive_lane(max_inversions - kMinInversionK)};
+      max_inversions = select_max(right_side.get_difference_below(), max_inversions);
+    });
+    update_count = static_cast<int64_t>(sum_lanes(update_counts));
+  }
+  return {update_count, has_positive_lane(max_inversions - kMinInversionK)};
 }
 
 [[gnu::flatten]] static void compute_horizontal_rates(const BasinView& view,

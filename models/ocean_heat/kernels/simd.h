@@ -24,6 +24,9 @@ inline Vector select_max(Vector left, Vector right) {
 inline bool has_positive_lane(Vector vector) {
   return _mm512_cmp_pd_mask(vector, Vector{}, _CMP_GT_OQ) != 0;
 }
+inline bool are_lanes_equal(Vector left, Vector right) {
+  return _mm512_cmp_pd_mask(left, right, _CMP_NEQ_UQ) == 0;
+}
 inline Vector shift_in_west(Vector west, Vector centre) {
   return __builtin_shufflevector(west, centre, 7, 8, 9, 10, 11, 12, 13, 14);
 }
@@ -38,6 +41,9 @@ inline Vector load_vector(const float* values) { return _mm256_cvtps_pd(_mm_load
 inline Vector select_max(Vector left, Vector right) { return _mm256_max_pd(left, right); }
 inline bool has_positive_lane(Vector vector) {
   return _mm256_movemask_pd(_mm256_cmp_pd(vector, Vector{}, _CMP_GT_OQ)) != 0;
+}
+inline bool are_lanes_equal(Vector left, Vector right) {
+  return _mm256_movemask_pd(_mm256_cmp_pd(left, right, _CMP_NEQ_UQ)) == 0;
 }
 inline Vector shift_in_west(Vector west, Vector centre) {
   return __builtin_shufflevector(west, centre, 3, 4, 5, 6);
@@ -55,6 +61,9 @@ inline Vector load_vector(const float* values) {
 inline Vector select_max(Vector left, Vector right) { return _mm_max_pd(left, right); }
 inline bool has_positive_lane(Vector vector) {
   return _mm_movemask_pd(_mm_cmpgt_pd(vector, Vector{})) != 0;
+}
+inline bool are_lanes_equal(Vector left, Vector right) {
+  return _mm_movemask_pd(_mm_cmpneq_pd(left, right)) == 0;
 }
 inline Vector shift_in_west(Vector west, Vector centre) {
   return __builtin_shufflevector(west, centre, 1, 2);
@@ -75,6 +84,11 @@ inline Vector load_vector(const double* values) {
 
 inline void store_vector(double* values, Vector vector) {
   std::memcpy(values, &vector, sizeof(vector));
+}
+
+// Into the second-level cache.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address, /*rw=*/0, /*locality=*/2);
 }
 
 inline Vector broadcast_value(double value) { return value - Vector{}; }
