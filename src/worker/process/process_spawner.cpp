@@ -9,6 +9,8 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
+#include <vector>
 
 #include "gang_runtime/mesh/session_socket.h"
 #include "worker/process/worker_channel.h"
@@ -17,6 +19,17 @@ namespace parareal {
 namespace {
 
 constexpr int kKillPipeDescriptor = kWorkerDescriptorSocket + 1;
+
+// This process's environment, with which malloc also asks for transparent huge pages. Every state
+// is a new allocation, and would otherwise take a page fault per 4 KiB.
+std::vector<const char*> list_worker_variables() {
+  std::vector<const char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) variables.push_back(*variable);
+  if (std::getenv("GLIBC_TUNABLES") == nullptr)
+    variables.push_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
+  variables.push_back(nullptr);
+  return variables;
+}
 
 // Returns 0 or an error number.
 int spawn_process(const WorkerCommand& command, int channel, int descriptor_socket, int kill_pipe,
@@ -55,7 +68,8 @@ int spawn_process(const WorkerCommand& command, int channel, int descriptor_sock
                                                 command.bundle_cache_directory.c_str(),
                                                 process.scratch_prefix.c_str(), nullptr};
   const int error_number = posix_spawn(&process.process_id, command.executable.c_str(), &actions,
-                                       &attributes, const_cast<char**>(arguments.data()), environ);
+                                       &attributes, const_cast<char**>(arguments.data()),
+                                       const_cast<char**>(list_worker_variables().data()));
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   return error_number;
