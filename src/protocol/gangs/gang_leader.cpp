@@ -405,10 +405,20 @@ void GangLeader::update_excluded_nodes() {
   }
 }
 
+// The request after a single sweep's window waits for a fine solve, if there is one at all. A
+// single slot is cheap to get again, so it does not idle meanwhile.
+bool GangLeader::awaits_window_extension() const {
+  return run_->get_problem().scheme().has_single_sweep() && last_size_ == 1 &&
+         latest_task_.kind() == pb::TASK_KIND_COARSE &&
+         std::ranges::all_of(queue_.get_sweeps(), [](const SweepQueue::Sweep& sweep) {
+           return sweep.task.slice_index() >= sweep.end_index;
+         });
+}
+
 void GangLeader::update_demand() {
   const Runtime& runtime = context_.runtime;
-  const bool expects_task =
-      next_slice_index_ < get_end_index() && !runtime.has_elapsed(busy_at_, kIdleTimeout);
+  const bool expects_task = next_slice_index_ < get_end_index() && !awaits_window_extension() &&
+                            !runtime.has_elapsed(busy_at_, kIdleTimeout);
   const bool is_busy = busy_at_ == runtime.get_time() || expects_task;
   set_precedence(run_->get_precedence(), demand_);
   if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();

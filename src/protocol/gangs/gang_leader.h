@@ -75,6 +75,7 @@ class GangLeader {
   SweepQueue::Limits get_limits() const;
   int find_unmeasured_size() const;
   void update_excluded_nodes();
+  bool awaits_window_extension() const;
   void update_demand();
 
   LeaderServices& services_;
