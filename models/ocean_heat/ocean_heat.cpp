@@ -12,13 +12,14 @@
 #include "ocean_heat/problem/problem.h"
 #include "ocean_heat/problem/record_coverage.h"
 #include "ocean_heat/problem/record_steps.h"
-#include "ocean_heat/problem/subdaily_forcing.h"
 
 namespace parareal::ocean_heat {
 namespace {
 
 constexpr int32_t kSuccess = 0;
 constexpr int32_t kFailure = 1;
+// As ocean_heat_benchmark measures it; see journal/coarse-cpu-time.md.
+constexpr double kAccuracyLevelTimeFactor = 1.5;
 
 struct Instance {
   Instance(std::unique_ptr<Problem> job_problem, CurrentRates rates,
@@ -100,7 +101,8 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   info.minimum_value = bounds->start_range.minimum;
   info.maximum_value = bounds->start_range.maximum;
   info.step_duration_s = parameters.dt_s;
-  info.permits_daily_sampling = has_subdaily_forcing(parameters, *inputs) ? 0 : 1;
+  info.permits_daily_sampling = instance->problem->basin.forcing.is_subdaily ? 0 : 1;
+  info.coarse_time_factor = kAccuracyLevelTimeFactor;
   info.accuracy_level_count = instance->coarse.accuracy_level_count;
   info.coarse_solver_count =
       static_cast<int32_t>(instance->coarse.solvers.size()) - info.accuracy_level_count;

@@ -41,6 +41,7 @@ struct Forcing {
   bool has_seasonal_heating = false;
   bool has_seasonal_currents = false;
   bool has_weather = false;
+  bool is_subdaily = false;               // It varies within a day, by weather or by its records.
   std::vector<double> target_times = {};  // See record_times.h.
   // Downward heat flux divided by the heat capacity, in K m/s. It replaces the seasonal flux.
   SurfaceRecords flux_records = {};

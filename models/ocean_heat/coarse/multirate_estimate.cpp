@@ -40,17 +40,6 @@ int estimate_mixed_level_count(const Basin& basin) {
                   basin.mixing.has_convection() ? convecting_count : 0);
 }
 
-// Each level's fraction of the wet cells.
-std::vector<double> compute_level_shares(const Grid& grid) {
-  std::vector<double> shares(grid.nz);
-  const double cell_share = 1 / static_cast<double>(grid.count_wet_cells());
-  for (const int level_count : grid.level_counts) {
-    if (level_count > 0) shares[level_count - 1] += cell_share;
-  }
-  std::partial_sum(shares.rbegin(), shares.rend(), shares.rbegin());
-  return shares;
-}
-
 double count_mixed_steps(double step_count, int64_t max_count, double end_grading) {
   // Under end grading, steps of `count` cover the times from `count` to `count` + 1 gradings before
   // the end.
@@ -73,9 +62,10 @@ double estimate_stage_count(double step_count, double advection_rate, double dif
   return std::min(step_count, std::ceil(stage_count));
 }
 
+// Hourly records switch the convection daily, as weather does.
 double estimate_mixed_defect_k(const Basin& basin, double step_count) {
-  double defect_k = basin.forcing.has_weather ? kWeatherMixedDefectK : kSeasonalMixedDefectK;
-  if (basin.forcing.has_weather && basin.mixing.has_convection()) {
+  double defect_k = basin.forcing.is_subdaily ? kWeatherMixedDefectK : kSeasonalMixedDefectK;
+  if (basin.forcing.is_subdaily && basin.mixing.has_convection()) {
     defect_k += kWeatherConvectionDefectKM / get_thermocline_thickness_m(basin.grid.z);
   }
   const double step_hours = basin.step_duration_s / 3600;
@@ -100,22 +90,32 @@ double estimate_restart_count(const Basin& basin, double step_count) {
 
 }  // namespace
 
+std::vector<double> compute_level_shares(const Grid& grid) {
+  std::vector<double> shares(grid.nz);
+  const double cell_share = 1 / static_cast<double>(grid.count_wet_cells());
+  for (const int level_count : grid.level_counts) {
+    if (level_count > 0) shares[level_count - 1] += cell_share;
+  }
+  std::partial_sum(shares.rbegin(), shares.rend(), shares.rbegin());
+  return shares;
+}
+
 SolveEstimate estimate_multirate_solve(const Basin& basin,
                                        std::span<const HorizontalRates> level_rates,
+                                       std::span<const double> level_shares,
                                        const MultirateSettings& settings, StepInterval steps) {
   const int mixed_level_count =
       has_deep_levels(basin, settings, steps) ? estimate_mixed_level_count(basin) : basin.grid.nz;
   const int64_t middle_index = steps.first_index + steps.count / 2;
   const auto step_count = static_cast<double>(steps.count);
   const double current_scale = basin.forcing.has_seasonal_currents ? kMeanSeasonalCurrentScale : 1;
-  const std::vector<double> shares = compute_level_shares(basin.grid);
 
   HorizontalRates mixed_rates{};
   double mixed_share = 0;
   for (int level = 0; level < mixed_level_count; ++level) {
     mixed_rates.advection = std::max(mixed_rates.advection, level_rates[level].advection);
     mixed_rates.diffusion = std::max(mixed_rates.diffusion, level_rates[level].diffusion);
-    mixed_share += shares[level];
+    mixed_share += level_shares[level];
   }
   const int64_t macro_count =
       mixed_level_count == basin.grid.nz
@@ -133,14 +133,14 @@ SolveEstimate estimate_multirate_solve(const Basin& basin,
     const HorizontalRates& rates = level_rates[level];
     const auto count = static_cast<double>(
         divide_evenly(macro_count, settings.deep_levels.max_courant_number / rates.advection));
-    work += shares[level] * step_count / count *
+    work += level_shares[level] * step_count / count *
             estimate_stage_count(count, current_scale * rates.advection, rates.diffusion);
   }
   if (mixed_level_count < basin.grid.nz) {
     defect_k +=
         estimate_deep_defect_k(basin, static_cast<double>(macro_count), mixed_rates.advection);
   }
-  if (basin.mixing.has_convection() && !basin.forcing.has_weather) {
+  if (basin.mixing.has_convection() && !basin.forcing.is_subdaily) {
     defect_k *= std::max(1.0, kEntrainmentThicknessM / get_thermocline_thickness_m(basin.grid.z));
   }
   return {kStartWork * (1 + estimate_restart_count(basin, step_count)) + kEvaluationCost * work,

@@ -113,7 +113,9 @@ PararealCoarseSolver MultirateSolver::get_description() const {
 }
 
 SolveEstimate MultirateSolver::estimate_solve(int64_t first_step_index, int64_t step_count) const {
-  return estimate_multirate_solve(integrator_.get_basin(), integrator_.get_level_rates(), settings_,
+  const Basin& basin = integrator_.get_basin();
+  if (level_shares_.empty()) level_shares_ = compute_level_shares(basin.grid);
+  return estimate_multirate_solve(basin, integrator_.get_level_rates(), level_shares_, settings_,
                                   {first_step_index, step_count});
 }
 

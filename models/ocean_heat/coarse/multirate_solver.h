@@ -1,6 +1,8 @@
 // A full-grid solver of second order that gives each level its own step and method.
 #pragma once
 
+#include <vector>
+
 #include "common/limits.h"
 #include "ocean_heat/coarse/multirate_settings.h"
 #include "ocean_heat/coarse/tiled_solver.h"
@@ -29,6 +31,7 @@ class MultirateSolver final : public TiledSolver {
   const Integrator& integrator_;
   MultirateSettings settings_;
   int64_t run_step_count_;
+  mutable std::vector<double> level_shares_;  // Computed by the first estimate.
 };
 
 }  // namespace parareal::ocean_heat

@@ -95,12 +95,13 @@ void visit_velocities(const Grid& grid, const StreamFunction& stream_function,
 FaceVelocities generate_currents(const Grid& grid, double peak_speed_m_s) {
   FaceVelocities velocities(grid);
   const StreamFunction stream_function(grid);
-  double unscaled_peak = 0;
+  std::vector<double> peaks(grid.nx);  // One for each x index lets the loop be vectorized.
   visit_velocities(grid, stream_function, std::identity(),
-                   [&](int, int, int, double eastward, double northward) {
-                     unscaled_peak =
-                         std::max(unscaled_peak, std::max(std::abs(eastward), std::abs(northward)));
+                   [&](int x_index, int, int, double eastward, double northward) {
+                     const double speed = std::max(std::abs(eastward), std::abs(northward));
+                     peaks[x_index] = peaks[x_index] > speed ? peaks[x_index] : speed;
                    });
+  const double unscaled_peak = std::ranges::max(peaks);
   if (unscaled_peak == 0) return velocities;
 
   // The sum's unit in the last place is kSpeedQuantumMS, so the addition rounds to a multiple.

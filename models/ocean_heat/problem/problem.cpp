@@ -8,6 +8,7 @@
 #include "ocean_heat/problem/face_records.h"
 #include "ocean_heat/problem/generated_currents.h"
 #include "ocean_heat/problem/input_fields.h"
+#include "ocean_heat/problem/subdaily_forcing.h"
 #include "ocean_heat/support/portable_math.h"
 
 namespace parareal::ocean_heat {
@@ -91,6 +92,7 @@ Result<Forcing> make_surface_forcing(const Grid& grid, const Parameters& paramet
   forcing.has_seasonal_heating = !has_input_targets;
   forcing.has_seasonal_currents = !inputs.has_currents();
   forcing.has_weather = parameters.weather;
+  forcing.is_subdaily = has_subdaily_forcing(parameters, inputs);
   forcing.target_times.assign(inputs.surface_temperature_times.begin(),
                               inputs.surface_temperature_times.end());
   forcing.flux_records = *std::move(fluxes);

@@ -31,8 +31,17 @@ double get_relative_cost(int solver_index) {
   return std::ldexp(0.4, kFirstLevelSolverIndex - solver_index);
 }
 
+// Those of the job that runs. The model's functions cannot capture them.
+struct JobOptions {
+  int slice_count = kSliceCount;
+  double max_work_ratio = 1.5;
+  double coarse_time_factor = 0;
+  double cost_factor = 1;  // The counted cost over the predicted one.
+  bool has_work_limit = true;
+} job_options;
+
 double predict_defect(int solver_index) {
-  return std::ldexp(0.6 * kTolerance / kSliceCount,
+  return std::ldexp(0.6 * kTolerance / job_options.slice_count,
                     2 * (solver_index - kFirstLevelSolverIndex - 2));
 }
 
@@ -40,10 +49,13 @@ class SingleSweepTest : public testing::Test, private TaskSource {
  protected:
   // A slice's defect is the predicted one times DefectFactor()(slice_index).
   template <typename DefectFactor>
-  void run_job(DefectFactor /*get_defect_factor*/, int segment_slice_count = 1) {
+  void run_job(DefectFactor /*get_defect_factor*/, int segment_slice_count = 1,
+               JobOptions options = {}) {
+    job_options = options;
     PararealModel model = get_test_model();
     model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
       info->accuracy_level_count = 5;
+      info->coarse_time_factor = job_options.coarse_time_factor;
       return get_test_model().create(config, info, instance);
     };
     model.estimate_coarse = [](void*, int32_t solver_index, int64_t first_step_index,
@@ -59,20 +71,27 @@ class SingleSweepTest : public testing::Test, private TaskSource {
       const int32_t status =
           get_test_model().advance_fine(instance, state, first_step_index, step_count);
       state[0] += predict_defect(solver_index) * DefectFactor()(first_step_index / kSliceStepCount);
-      *work = static_cast<double>(step_count) * get_relative_cost(solver_index);
+      *work = static_cast<double>(step_count) * get_relative_cost(solver_index) *
+              job_options.cost_factor;
       return status;
     };
     problem_ = make_incomplete_test_problem(
-        {.step_count = int64_t{kSliceCount} * kSliceStepCount,
-         .slice_count = kSliceCount,
+        {.step_count = int64_t{options.slice_count} * kSliceStepCount,
+         .slice_count = options.slice_count,
          .tolerance = kTolerance,
          .model_parameters = {make_number_parameter("rate", 0.01)},
          .scheme_options = {make_text_parameter("method", "single-sweep"),
                             make_number_parameter("segment_slices", segment_slice_count),
-                            make_number_parameter("max_work_ratio", 1.5)}});
+                            make_number_parameter("max_work_ratio", options.max_work_ratio)}});
     ASSERT_TRUE(complete_problem(**ModelInstance::create(model, problem_, {}), problem_));
+    if (options.slice_count < kSliceCount) {  // The probes' work would hide that of the sweep.
+      problem_.mutable_scheme()->clear_probes_growth_bound();
+      problem_.mutable_scheme()->clear_screens_growth_bound();
+    }
+    if (!options.has_work_limit)
+      problem_.mutable_scheme()->mutable_single_sweep()->clear_max_work_ratio();
     run_ = *run_in_process(model, problem_);
-    ASSERT_EQ(run_.certificates.size(), kSliceCount);
+    ASSERT_EQ(run_.certificates.size(), options.slice_count);
   }
 
   double get_work_ratio() const { return compute_work_ratio(problem_, run_.certificates); }
@@ -163,6 +182,38 @@ TEST_F(SingleSweepTest, WrongPredictionWastesOnlyFirstWindow) {
   EXPECT_EQ(run_.certificates.back().error_bound(), 0);
   EXPECT_LT(get_work_ratio(),
             1 + 1.1 * problem_.scheme().initial_window() / kSliceCount + kOverheadWorkRatio);
+}
+
+TEST_F(SingleSweepTest, WrongPredictionStaysWithinWorkLimitWithFewSlices) {
+  for (const int slice_count : {12, 16, 32, 64}) {
+    const JobOptions options{.slice_count = slice_count, .max_work_ratio = 1.2};
+    run_job([](int64_t) { return 1e4; }, /*segment_slice_count=*/1, options);
+    EXPECT_GT(count_repeated_slices(), 0) << slice_count;
+    EXPECT_LE(get_work_ratio(), 1.2) << slice_count;
+    run_job([](int64_t) { return 20.0; }, /*segment_slice_count=*/1, options);
+    EXPECT_LE(get_work_ratio(), 1.2) << slice_count;
+  }
+}
+
+TEST_F(SingleSweepTest, CorrectPredictionSweepsAllOfFewSlices) {
+  run_job([](int64_t) { return 1.0; }, /*segment_slice_count=*/1,
+          {.slice_count = 16, .max_work_ratio = 1.2});
+  EXPECT_EQ(count_repeated_slices(), 0);
+  EXPECT_EQ(count_slices_without_jump(), kTransientSliceCount + 1);
+}
+
+TEST_F(SingleSweepTest, SweepEndsWhenItsCpuTimeReachesWorkLimit) {
+  run_job([](int64_t) { return 1.0; }, /*segment_slice_count=*/1,
+          {.slice_count = 128, .max_work_ratio = 1.2, .coarse_time_factor = 2, .cost_factor = 2});
+  EXPECT_LT(count_slices_without_jump(), 100);
+  // The last window costs more than estimated. Without the limit, the ratio would be above 1.35.
+  EXPECT_NEAR(1 + 2 * (get_work_ratio() - 1), 1.2, kOverheadWorkRatio);
+}
+
+TEST_F(SingleSweepTest, StoredProblemWithoutWorkLimitKeepsItsWindow) {
+  run_job([](int64_t) { return 1e4; }, /*segment_slice_count=*/1,
+          {.slice_count = 32, .max_work_ratio = 1.2, .has_work_limit = false});
+  EXPECT_EQ(count_repeated_slices(), problem_.scheme().initial_window() - 1);
 }
 
 TEST_F(SingleSweepTest, LaterLossOfAccuracyWastesAtMostOneWindow) {

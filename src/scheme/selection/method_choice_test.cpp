@@ -32,12 +32,13 @@ TEST(MethodChoiceTest, OneStepPerSliceIsSolvedSeriallyWithWarning) {
 
 // Chooses as if the test model could split its fine solver and `split_solver_indexes`.
 pb::Problem make_split_problem(const TestProblemOptions& options, int max_tile_count = 1024,
-                               const std::vector<int>& split_solver_indexes = {0, 2}) {
+                               const std::vector<int>& split_solver_indexes = {0, 2},
+                               const PararealModel& base_model = get_test_model()) {
   pb::Problem problem = make_test_problem(options);
   problem.set_max_tile_count(max_tile_count);
   problem.mutable_split_solver_indexes()->Assign(split_solver_indexes.begin(),
                                                  split_solver_indexes.end());
-  PararealModel model = get_test_model();
+  PararealModel model = base_model;
   model.estimate_coarse = [](void*, int32_t solver_index, int64_t, int64_t step_count, double* work,
                              double* defect) {
     *work = 20 + (solver_index == 2 ? 0.165 : 0.05) * static_cast<double>(step_count);
@@ -77,6 +78,30 @@ TEST(MethodChoiceTest, SplitModelIsOtherwiseSequential) {
     EXPECT_THAT(describe_reason(problem), HasSubstr(expected_reason));
     EXPECT_EQ(get_problem_warnings(problem).size(), problem.tolerance() == 0 ? 1 : 0);
   }
+}
+
+TEST(MethodChoiceTest, DeclaredTimeFactorEntersWorkLimit) {
+  PararealModel model = get_test_model();
+  model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
+    info->coarse_time_factor = 1.1;
+    return get_test_model().create(config, info, instance);
+  };
+  const pb::Problem costly = make_split_problem(make_options(100, 1e-3), 1024, {0, 2}, model);
+  EXPECT_EQ(get_method(costly), Method::kSequential);
+  EXPECT_THAT(describe_reason(costly),
+              HasSubstr("1.19 times the serial work and 1.21 times its CPU time, above"));
+  const pb::Problem cheap = make_split_problem(make_options(1000, 1e-3), 1024, {0, 2}, model);
+  EXPECT_EQ(get_method(cheap), Method::kSingleSweep);
+  EXPECT_EQ(cheap.scheme().coarse_time_factor(), 1.1);
+}
+
+TEST(MethodChoiceTest, SplitModelIsSequentialIfOneMissWouldExceedWorkLimit) {
+  TestProblemOptions options = make_options(1000, 1e-3);
+  options.slice_count = 6;
+  EXPECT_EQ(get_method(make_split_problem(options)), Method::kSequential);
+  EXPECT_THAT(describe_reason(make_split_problem(options)), HasSubstr("with slices=6"));
+  options.slice_count = 7;
+  EXPECT_EQ(get_method(make_split_problem(options)), Method::kSingleSweep);
 }
 
 TEST(MethodChoiceTest, LatencyScheduleIsSequentialOnlyOnLargeGang) {

@@ -185,6 +185,10 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
     if (!estimates.empty())
       RETURN_IF_ERROR(
           set_single_sweep_parameters(model, problem, segment_slice_count, max_work_ratio, scheme));
+    // A table that only names the method gets its sweep also with a few segments.
+    if (scheme.has_single_sweep() &&
+        std::ranges::count(options, "max_work_ratio", &pb::ModelParameter::key) > 0)
+      scheme.mutable_single_sweep()->set_max_work_ratio(max_work_ratio);
     read_single_sweep_window(problem, reader, scheme);
   } else if (method != Method::kSequential) {
     read_iteration_parameters(info, problem, method, reader, scheme);

@@ -25,6 +25,59 @@ bool is_worthwhile(const SweepLevel& cheaper, const SweepLevel& level, double ma
          kMinSaving + kBudgetPrice * std::max(0.0, cheaper.defect() - level.defect()) / max_defect;
 }
 
+const SweepLevel& get_first_level(const pb::SchemeParameters& scheme) {
+  return *std::ranges::find(scheme.single_sweep().levels(), scheme.coarse_solver_index(),
+                            &SweepLevel::solver_index);
+}
+
+// Sets the segments, and the levels with their means over the slices from `opening_index` on.
+Result<void> set_levels(ModelInstance& model, const pb::Problem& problem, int segment_slice_count,
+                        int opening_index, pb::SchemeParameters& scheme) {
+  const Result<std::vector<SolverEstimate>> estimates = estimate_solvers(
+      model, problem, std::min(segment_slice_count, problem.slice_count() - opening_index),
+      opening_index);
+  RETURN_IF_ERROR(estimates);
+  const double segment_tolerance =
+      problem.tolerance() / set_segments(problem, segment_slice_count, opening_index, scheme);
+  const std::vector<SweepLevel> levels =
+      list_levels(model.get_info(), *estimates, segment_tolerance);
+  scheme.set_coarse_solver_index(
+      levels[choose_level(levels, segment_tolerance).value_or(0)].solver_index());
+  scheme.mutable_single_sweep()->mutable_levels()->Assign(levels.begin(), levels.end());
+  scheme.mutable_single_sweep()->set_opening_index(opening_index);
+  return {};
+}
+
+// A solver may need short steps while the initial state is out of balance. Returns the first slice
+// on which the first level's CPU time is within the cost limit or near its final value, or 0 if
+// there is none in the run's first third.
+Result<int> find_opening_index(ModelInstance& model, const pb::Problem& problem,
+                               int segment_slice_count, const pb::SchemeParameters& scheme) {
+  const auto estimate_cost = [&](int slice_index, int slice_count) -> Result<double> {
+    const Result<SolverEstimate> estimate =
+        estimate_solve(model, problem, scheme.coarse_solver_index(), slice_index, slice_count);
+    RETURN_IF_ERROR(estimate);
+    return estimate->relative_cost;
+  };
+  // The run's end shows what a solve of one slice costs beyond its share of a segment's.
+  const Result<double> slice_cost = estimate_cost(problem.slice_count() - 1, 1);
+  RETURN_IF_ERROR(slice_cost);
+  const Result<double> segment_cost =
+      estimate_cost(problem.slice_count() - segment_slice_count, segment_slice_count);
+  RETURN_IF_ERROR(segment_cost);
+  if (*segment_cost > scheme.single_sweep().max_relative_cost()) return 0;
+  const double max_cost =
+      std::max(scheme.single_sweep().max_relative_cost() / get_coarse_time_factor(scheme),
+               kCostLimitFactor * *segment_cost) +
+      std::max(0.0, *slice_cost - *segment_cost);
+  for (int slice_index = 0; 3 * slice_index <= problem.slice_count(); ++slice_index) {
+    const Result<double> cost = estimate_cost(slice_index, 1);
+    RETURN_IF_ERROR(cost);
+    if (*cost <= max_cost) return slice_index;
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
@@ -65,40 +118,30 @@ std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int le
   return std::nullopt;
 }
 
+double get_coarse_time_factor(const pb::SchemeParameters& scheme) {
+  return scheme.coarse_time_factor() > 0 ? scheme.coarse_time_factor() : 1;
+}
+
+double predict_cpu_time_ratio(const pb::SchemeParameters& scheme) {
+  return 1 + get_coarse_time_factor(scheme) * (scheme.predicted_parallel_work_ratio() - 1);
+}
+
+bool can_afford_miss(const pb::Problem& problem, const pb::SchemeParameters& scheme) {
+  return 1 + 2 * get_coarse_time_factor(scheme) * get_first_level(scheme).relative_cost() <=
+         (scheme.single_sweep().max_work_ratio() - 1) * count_scheme_segments(problem, scheme);
+}
+
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
                                          int segment_slice_count, double max_work_ratio,
                                          pb::SchemeParameters& scheme) {
-  const Result<std::vector<SolverEstimate>> estimates =
-      estimate_solvers(model, problem, segment_slice_count);
-  RETURN_IF_ERROR(estimates);
   pb::SingleSweepParameters& parameters = *scheme.mutable_single_sweep();
-  const double segment_tolerance =
-      problem.tolerance() / set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
-  const std::vector<SweepLevel> levels =
-      list_levels(model.get_info(), *estimates, segment_tolerance);
-  const int level_index = choose_level(levels, segment_tolerance).value_or(0);
-  scheme.set_coarse_solver_index(levels[level_index].solver_index());
-
-  parameters.mutable_levels()->Assign(levels.begin(), levels.end());
+  scheme.set_coarse_time_factor(model.get_info().coarse_time_factor);
   parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1));
-  if (levels[level_index].relative_cost() > parameters.max_relative_cost()) return {};
-
-  // A solver may need short steps while the initial state is out of balance. The last slice shows
-  // what a solve of one slice costs beyond its share of a segment's.
-  const Result<SolverEstimate> last_estimate = estimate_solve(
-      model, problem, scheme.coarse_solver_index(), problem.slice_count() - 1, /*slice_count=*/1);
-  RETURN_IF_ERROR(last_estimate);
-  const double overhead =
-      std::max(0.0, last_estimate->relative_cost - levels[level_index].relative_cost());
-  for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
-    parameters.set_opening_index(slice_index);
-    const Result<SolverEstimate> estimate = estimate_solve(
-        model, problem, scheme.coarse_solver_index(), slice_index, /*slice_count=*/1);
-    RETURN_IF_ERROR(estimate);
-    if (estimate->relative_cost <= parameters.max_relative_cost() + overhead) break;
-  }
-  set_segments(problem, segment_slice_count, parameters.opening_index(), scheme);
-  return {};
+  RETURN_IF_ERROR(set_levels(model, problem, segment_slice_count, /*opening_index=*/0, scheme));
+  const Result<int> opening_index = find_opening_index(model, problem, segment_slice_count, scheme);
+  RETURN_IF_ERROR(opening_index);
+  if (*opening_index == 0) return {};
+  return set_levels(model, problem, segment_slice_count, *opening_index, scheme);
 }
 
 }  // namespace parareal

@@ -27,15 +27,17 @@ Result<SolverEstimate> estimate_solve(ModelInstance& model, const pb::Problem& p
 }
 
 Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
-                                                     const pb::Problem& problem, int slice_count) {
-  const int sample_count = std::min(kMaxSampleCount, problem.slice_count());
+                                                     const pb::Problem& problem, int slice_count,
+                                                     int first_index) {
+  const int sample_count = std::min(kMaxSampleCount, problem.slice_count() - first_index);
   std::vector<SolverEstimate> means(model.get_coarse_solver_count());
   for (int solver_index = 0; solver_index < std::ssize(means); ++solver_index) {
     SolverEstimate& mean = means[solver_index];
     mean.has_reduced_state = model.get_reduced_value_count(solver_index) > 0;
     for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
       const int slice_index =
-          (problem.slice_count() + 1 - slice_count) * (2 * sample_index + 1) / (2 * sample_count);
+          first_index + (problem.slice_count() - first_index + 1 - slice_count) *
+                            (2 * sample_index + 1) / (2 * sample_count);
       const Result<SolverEstimate> sample =
           estimate_solve(model, problem, solver_index, slice_index, slice_count);
       RETURN_IF_ERROR(sample);

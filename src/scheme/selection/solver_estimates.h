@@ -18,9 +18,9 @@ struct SolverEstimate {
 Result<SolverEstimate> estimate_solve(ModelInstance& model, const pb::Problem& problem,
                                       int solver_index, int slice_index, int slice_count);
 
-// By solver index, for solves of `slice_count` slices.
+// By solver index, for solves of `slice_count` slices from slice `first_index` on.
 Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
                                                      const pb::Problem& problem,
-                                                     int slice_count = 1);
+                                                     int slice_count = 1, int first_index = 0);
 
 }  // namespace parareal
