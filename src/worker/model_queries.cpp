@@ -55,7 +55,7 @@ void add_initial_state(const asio::any_io_executor& executor, WorkerProcess& wor
 // Sends `requests` to a new worker, and passes its last response to `handle_response` later. Only
 // with a `pool` can the worker get the parts of a series.
 void query_worker(const asio::any_io_executor& executor, const WorkerCommand& command,
-                  const std::vector<pb::WorkerRequest>& requests, std::chrono::seconds timeout,
+                  std::vector<pb::WorkerRequest> requests, std::chrono::seconds timeout,
                   const QueryHandler& handle_response, WorkerPool* pool = nullptr) {
   const auto started_worker = WorkerProcess::start(executor, command);
   if (!started_worker) {
@@ -63,6 +63,7 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
         executor, std::bind_front(handle_response, started_worker.error(), QueryEnd::kWorkerDeath));
   }
   const std::shared_ptr<WorkerProcess>& worker = *started_worker;
+  requests.front().set_is_query(true);
   if (pool != nullptr) pool->serve_inputs(worker, requests.front().create_model().problem());
   const auto timer = start_query_timer(executor, *worker, timeout);
   for (size_t index = 0; index + 1 < requests.size(); ++index) {

@@ -268,7 +268,7 @@ void install_terminate_handler() {
 
 // A nice value cannot be lowered again, so the pool keeps each worker in its first role.
 int get_nice_increment(const pb::WorkerRequest& first_request) {
-  if (first_request.has_start_member()) return 0;
+  if (first_request.has_start_member() || first_request.is_query()) return 0;
   const bool is_driver =
       first_request.has_create_model() && !first_request.create_model().problem().has_model();
   return is_driver ? kBulkNiceIncrement : kSolveNiceIncrement;

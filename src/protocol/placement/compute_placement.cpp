@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "protocol/core/hashing.h"
+#include "protocol/core/task_properties.h"
 #include "protocol/placement/placement.h"
+#include "scheme/selection/method.h"
 
 namespace parareal {
 namespace {
@@ -29,9 +31,11 @@ double calculate_compute_share(const Membership& membership, const pb::Problem& 
 }
 
 const pb::Member* find_compute_owner(const Membership& membership, const std::string& run_id,
-                                     const pb::Problem& problem, int slice_index,
+                                     const pb::Job& job, int slice_index,
                                      const std::function<bool(const pb::Member&)>& is_excluded) {
-  const uint64_t seed = compute_hash(run_id, slice_index);
+  const pb::Problem& problem = job.problem();
+  const bool has_one_gang = get_method(problem) == Method::kSequential && has_split_chain(job);
+  const uint64_t seed = compute_hash(run_id, has_one_gang ? 0 : slice_index);
   const pb::Member* owner = nullptr;
   double min_score = HUGE_VAL;
   for (const auto& [name, slot_count, member] : membership.get_compute_nodes()) {

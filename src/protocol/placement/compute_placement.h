@@ -15,9 +15,11 @@ namespace parareal {
 double calculate_compute_share(const Membership& membership, const pb::Problem& problem);
 
 // The compute node that rendezvous hashing, weighted by slots, chooses among those that can solve
-// `problem` and are not `is_excluded`. nullptr if there is none, or the slice is outside the share.
+// `job` and are not `is_excluded`. nullptr if there is none, or the slice is outside the share.
+// If one gang solves all slices in sequence, they have the same node. That node then leads the
+// gang, so each state leaves it only for the storage nodes.
 const pb::Member* find_compute_owner(
-    const Membership& membership, const std::string& run_id, const pb::Problem& problem,
-    int slice_index, const std::function<bool(const pb::Member&)>& is_excluded = nullptr);
+    const Membership& membership, const std::string& run_id, const pb::Job& job, int slice_index,
+    const std::function<bool(const pb::Member&)>& is_excluded = nullptr);
 
 }  // namespace parareal

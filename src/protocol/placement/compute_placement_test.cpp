@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/context/test_cluster.h"
+#include "scheme/selection/method.h"
 
 namespace parareal {
 namespace {
@@ -18,10 +19,10 @@ void add_compute_node(TestCluster& test, int index, int slot_count) {
 }
 
 // Empty for a slice of the storage nodes.
-std::vector<std::string> list_owner_names(const TestCluster& test) {
+std::vector<std::string> list_owner_names(const TestCluster& test, const pb::Job& job = {}) {
   std::vector<std::string> names(kSliceCount);
   for (int index = 0; index < kSliceCount; ++index) {
-    if (const pb::Member* owner = find_compute_owner(test.context.membership, "run", {}, index))
+    if (const pb::Member* owner = find_compute_owner(test.context.membership, "run", job, index))
       names[index] = owner->name();
   }
   return names;
@@ -42,6 +43,21 @@ TEST(ComputePlacementTest, OneComputeNodeOfALargeClusterOwnsTwiceItsShareOfTheSl
   TestCluster test(31, 31);
   add_compute_node(test, 31, 1);
   EXPECT_NEAR(std::ranges::count(list_owner_names(test), "node31"), kSliceCount / 16.0, 50);
+}
+
+TEST(ComputePlacementTest, SlicesOfOneGangHaveOneOwner) {
+  TestCluster test(3, 3);
+  for (int index = 3; index < 40; ++index) add_compute_node(test, index, 1);
+  pb::Job job;
+  job.mutable_problem()->set_max_tile_count(64);
+  job.mutable_problem()->mutable_scheme()->set_coarse_solver_index(-1);
+  ASSERT_EQ(get_method(job.problem()), Method::kSequential);
+  const std::vector<std::string> names = list_owner_names(test, job);
+  EXPECT_NE(names.front(), "");
+  EXPECT_EQ(std::ranges::count(names, names.front()), kSliceCount);
+
+  job.set_max_gang_size(1);
+  EXPECT_LT(std::ranges::count(list_owner_names(test, job), names.front()), kSliceCount / 20);
 }
 
 TEST(ComputePlacementTest, JoinOrDeathMovesOnlyTheSlicesOfThatNode) {

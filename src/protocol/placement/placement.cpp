@@ -196,8 +196,7 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
 
 std::string find_placed_name(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index) {
-  const pb::Member* member =
-      find_compute_owner(membership, run_id, definition.job().problem(), slice_index);
+  const pb::Member* member = find_compute_owner(membership, run_id, definition.job(), slice_index);
   return member ? member->name() : get_placed_name(definition, slice_index);
 }
 
@@ -205,12 +204,11 @@ std::string find_substitute(const Membership& membership, const std::string& run
                             const pb::RunDefinition& definition, int slice_index) {
   const std::string placed_name = find_placed_name(membership, run_id, definition, slice_index);
   // This compute node also gets the slice if the placed one dies.
-  if (const pb::Member* member = find_compute_owner(membership, run_id, definition.job().problem(),
-                                                    slice_index, [&](const pb::Member& candidate) {
-                                                      return candidate.name() == placed_name ||
-                                                             get_decline_count(candidate, run_id,
-                                                                               slice_index) > 0;
-                                                    })) {
+  if (const pb::Member* member = find_compute_owner(
+          membership, run_id, definition.job(), slice_index, [&](const pb::Member& candidate) {
+            return candidate.name() == placed_name ||
+                   get_decline_count(candidate, run_id, slice_index) > 0;
+          })) {
     return member->name();
   }
   const std::string key = fmt::format("{}/{}", run_id, slice_index);

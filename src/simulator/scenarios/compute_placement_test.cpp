@@ -96,8 +96,9 @@ TEST(ComputePlacementTest, RunWaitsForHoursWithoutSlotsAndStartsWithinTenSeconds
   scenario.wait_until_complete();
 }
 
-TEST(ComputePlacementTest, SlicesAndTheLeaderLeaveTheStorageNodesOnceAFleetJoins) {
-  FleetScenario scenario(make_sequential_options(64, 30s), /*storage_slot_count=*/1);
+// Returns the nodes that have owned a slice or led the run's gang since the fleet joined.
+std::set<std::string> move_run_to_fleet(const ScenarioOptions& options) {
+  FleetScenario scenario(options, /*storage_slot_count=*/1);
   scenario.submit_job();
   scenario.wait_until_accepted(3);
   scenario.add_compute_nodes(12);
@@ -108,11 +109,12 @@ TEST(ComputePlacementTest, SlicesAndTheLeaderLeaveTheStorageNodesOnceAFleetJoins
     for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
       if (node.get_statistics().active_slice_count > 0) owner_names.insert(node.get_name());
     }
-    owner_names.insert(
-        scenario.get_node(0).get_cost_snapshot().demands.at(scenario.get_run_id()).leader_name());
+    if (options.max_tile_count > 0) {
+      owner_names.insert(
+          scenario.get_node(0).get_cost_snapshot().demands.at(scenario.get_run_id()).leader_name());
+    }
     scenario.get_loop().run_for(1s);
   }
-  EXPECT_GE(owner_names.size(), 10);
   EXPECT_THAT(owner_names, testing::Each(testing::Not(testing::AnyOf("n0", "n1", "n2"))));
 
   const pb::RunStatus status = scenario.wait_until_complete();
@@ -125,6 +127,16 @@ TEST(ComputePlacementTest, SlicesAndTheLeaderLeaveTheStorageNodesOnceAFleetJoins
     }
     EXPECT_EQ(copy_count, 2) << "slice_index=" << index;
   }
+  return owner_names;
+}
+
+TEST(ComputePlacementTest, SlicesAndTheLeaderLeaveTheStorageNodesOnceAFleetJoins) {
+  ScenarioOptions options = make_sequential_options(64, 30s);
+  // The first node that joins may lead the gang, and another one own the slices.
+  EXPECT_LE(move_run_to_fleet(options).size(), 2);
+  options.max_tile_count = 0;
+  options.solve_duration = 5s;
+  EXPECT_GE(move_run_to_fleet(options).size(), 10);
 }
 
 TEST(ComputePlacementTest, ChainRunsAheadOfUnreachableStorageUpToTheBacklogLimit) {

@@ -1,7 +1,8 @@
 // How a node's threads share a core, as increments of the daemon's nice value.
 //
 // A gang member keeps the daemon's value, because its whole gang waits whenever it does. See
-// journal/gang-data-plane.md.
+// journal/gang-data-plane.md. So does a worker that validates or samples a job: at the value of a
+// solve, it would get 2% of a member's core while its client waits.
 #pragma once
 
 namespace parareal {
