@@ -199,6 +199,26 @@ TEST(BadLinksTest, PartitionHealsThroughAnySingleLink) {
   }
 }
 
+// Each node keeps live neighbours, so none searches for peers as an isolated one does.
+TEST(BadLinksTest, PartitionOfTwoHalvesHealsThroughAnySingleLink) {
+  constexpr int kSideCount = 10;
+  for (int peer_index = kSideCount; peer_index < 2 * kSideCount; ++peer_index) {
+    Scenario scenario({.node_count = 2 * kSideCount});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    const auto count_live_members = [&] {
+      return scenario.get_node(kSideCount - 1).get_statistics().live_member_count;
+    };
+    separate_nodes(cluster, kSideCount);
+    scenario.get_loop().run_for(40s);
+    ASSERT_EQ(count_live_members(), kSideCount);
+    cluster.get_network().unblock_direction(kSideCount - 1, peer_index);
+    cluster.get_network().unblock_direction(peer_index, kSideCount - 1);
+    cluster.wait_until_clear(
+        [&] { return count_live_members() > kSideCount ? "" : "the partition lasts"; }, 1min);
+    ASSERT_EQ(scenario.get_violation(), "") << "peer_index=" << peer_index;
+  }
+}
+
 TEST(BadLinksTest, KilledAndPausedNodesLeaveNoBlame) {
   for (const Duration outage : {3s, 5s, 40s}) {
     Scenario scenario(make_options(/*has_gang=*/false));
