@@ -136,21 +136,23 @@ TEST(SchedulingTest, NodeRunsOneArithmeticTaskPerSlot) {
 TEST(SchedulingTest, GrantThatArrivesAfterTheEndOfItsRunStartsNoTask) {
   Scenario scenario({.node_count = 8, .solve_duration = 200s});
   SimulatedNetwork& network = scenario.get_cluster().get_network();
-  std::vector<NetworkMessage> grants;
+  // The fine solve of slice 0 is stolen, and its input is saved.
+  std::optional<NetworkMessage> grant;
   network.set_observer([&](const NetworkMessage& message) {
-    const pb::Envelope envelope = parse_envelope(message);
-    if (envelope.has_solve_grant() && !envelope.is_reply()) grants.push_back(message);
+    const pb::Task task = parse_envelope(message).solve_grant().task();
+    if (task.kind() == pb::TASK_KIND_FINE && task.slice_index() == 0) grant = message;
   });
-  for (const char* request_id : {"first", "second", "third"})
-    scenario.get_cluster().execute_request(make_submit_request(request_id, scenario.get_job()));
-  for (const char* request_id : {"first", "second", "third"})
-    scenario.get_cluster().wait_for_outcome(compute_run_id(request_id), 2h);
+  scenario.submit_job();
+  scenario.wait_until_complete();
   scenario.get_loop().run_for(10s);
   network.set_observer({});
-  ASSERT_FALSE(grants.empty());
+  ASSERT_TRUE(grant);
+  pb::Envelope pushed_grant = parse_envelope(*grant);
+  pushed_grant.clear_is_reply();
+  grant->bytes = pushed_grant.SerializeAsString();
   int start_count = 0;
   scenario.get_cluster().set_task_observer([&](const TaskStart&) { ++start_count; });
-  for (const NetworkMessage& grant : grants) network.deliver_message(grant);
+  network.deliver_message(*grant);
   scenario.get_loop().run_for(10s);
   EXPECT_EQ(start_count, 0);
 }
