@@ -1,5 +1,6 @@
 #include "protocol/execution/task_executor.h"
 
+#include "common/large_blob.h"
 #include "protocol/placement/placement.h"
 #include "protocol/scheduling/task_delegator.h"
 
@@ -23,9 +24,10 @@ bool should_keep_state_resident(const NodeContext& context, const Run& run, cons
   const double ratio =
       task.kind() == pb::TASK_KIND_FINE ? 1 : run.get_problem().scheme().predicted_chain_ratio();
   const double solve_us = ratio * run.estimate_fine_solve_us();
-  // A gang's member holds an array, and a command model has files.
+  // A gang holds several copies of an array. A command model has files, and a large state is held
+  // only once.
   return solve_us > 0 && run.get_problem().slots_per_solve() <= 1 &&
-         !has_command_model(run.get_problem()) &&
+         !has_command_model(run.get_problem()) && !is_large_blob(run.get_state_size_bytes()) &&
          solve_us <
              max_solve_time_per_hop * estimate_delegation_cost(context, run.get_problem()).count();
 }
