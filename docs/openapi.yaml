@@ -1474,6 +1474,9 @@ components:
           { type: number, description: The work that runs in sequence divided by the serial work. }
         predicted_parallel_work_ratio:
           { type: number, description: "That of Parareal, also if the method is sequential." }
+        coarse_time_factor:
+          type: number
+          description: The CPU time of coarse work over that of as much fine work, as the model declares it.
     UnavailableRun:
       description: A run of whose record holders no majority answered.
       type: object

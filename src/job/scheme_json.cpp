@@ -18,7 +18,8 @@ nlohmann::json format_scheme(const pb::Problem& problem) {
   for (const auto& [key, ratio] :
        {std::pair("predicted_work_ratio", scheme.predicted_work_ratio()),
         std::pair("predicted_chain_ratio", scheme.predicted_chain_ratio()),
-        std::pair("predicted_parallel_work_ratio", scheme.predicted_parallel_work_ratio())}) {
+        std::pair("predicted_parallel_work_ratio", scheme.predicted_parallel_work_ratio()),
+        std::pair("coarse_time_factor", scheme.coarse_time_factor())}) {
     if (ratio > 0) document[key] = ratio;
   }
   return document;

@@ -48,6 +48,8 @@ bool SingleSweepSlice::handle_jump(const pb::SliceMessage& message, double jump,
   const pb::Problem& problem = get_problem();
   const int slice_index = get_slice_index();
   pb::SweepControl& control = *history.mutable_sweep_control();
+  if (start_message_)
+    record_coarse_solve(problem, slice_index, start_message_->relative_cost(), control);
   if (!get_iterate()) {
     control.clear_miss_count();
     if (begins_segment())
@@ -61,6 +63,7 @@ bool SingleSweepSlice::handle_jump(const pb::SliceMessage& message, double jump,
   const bool is_kept =
       jump <= max_share * (get_budget(problem, slice_index) - message.error_bound());
   control.set_miss_count(is_kept ? 0 : control.miss_count() + 1);
+  if (!is_kept) record_miss(problem, control);
   if (!begins_segment()) return is_kept;
   record_measurement(problem, start_message_->level_index(), jump, start_message_->relative_cost(),
                      control);

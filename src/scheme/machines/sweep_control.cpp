@@ -93,6 +93,36 @@ std::optional<int> choose_extension_level(const pb::Problem& problem,
   return kSafetyFactor * jump_sum <= remaining_budget ? cheaper_index : level_index;
 }
 
+bool has_work_limit(const pb::Problem& problem) {
+  return problem.scheme().single_sweep().max_work_ratio() > 0;
+}
+
+// The furthest end of the window, up to `end`, with which the run's expected work stays within
+// max_work_ratio. The share of misses is estimated as if one more segment had missed, so the first
+// window is affordable even if all of it is solved again.
+int limit_window_end(const pb::Problem& problem, const pb::SweepControl& control,
+                     const SweepLevel& level, int frontier_index, int end) {
+  if (!has_work_limit(problem)) return end;
+  const double slice_count = problem.slice_count();
+  const double remaining_cost =
+      (problem.scheme().single_sweep().max_work_ratio() - 1) * slice_count -
+      control.coarse_cost_sum() - control.total_miss_count();
+  const double missed_segment_count =
+      control.total_miss_count() * get_segment_count(problem) / slice_count;
+  const double miss_share =
+      std::min(1.0, (missed_segment_count + 1) / (count_measurements(control) + 1));
+  const double coarse_cost = get_coarse_time_factor(problem.scheme()) * level.relative_cost();
+  // The last segment has no coarse solve, and the frontier's cannot miss.
+  const int coarse_end = get_segment(problem, problem.slice_count() - 1).begin_index;
+  const int frontier_end = get_segment(problem, frontier_index).end_index;
+  while (end > frontier_end && coarse_cost * (std::min(end, coarse_end) - frontier_index) +
+                                       miss_share * (end - frontier_end) >
+                                   remaining_cost) {
+    end = get_segment(problem, end - 1).begin_index;
+  }
+  return end > frontier_end ? end : frontier_index;
+}
+
 void add_missing_levels(const pb::Problem& problem, pb::SweepControl& control) {
   while (control.levels_size() < problem.scheme().single_sweep().levels_size())
     control.add_levels();
@@ -111,6 +141,19 @@ void record_measurement(const pb::Problem& problem, int level_index, double jump
   level.set_pending_count(level.pending_count() - 1);
 }
 
+void record_coarse_solve(const pb::Problem& problem, int end_index, double relative_cost,
+                         pb::SweepControl& control) {
+  if (!has_work_limit(problem)) return;
+  const int slice_count = end_index - get_segment(problem, end_index - 1).begin_index;
+  control.set_coarse_cost_sum(control.coarse_cost_sum() +
+                              get_coarse_time_factor(problem.scheme()) * relative_cost *
+                                  slice_count);
+}
+
+void record_miss(const pb::Problem& problem, pb::SweepControl& control) {
+  if (has_work_limit(problem)) control.set_total_miss_count(control.total_miss_count() + 1);
+}
+
 std::optional<int> extend_window(const pb::Problem& problem, int frontier_index, double error_bound,
                                  pb::SweepControl& control) {
   const pb::SchemeParameters& scheme = problem.scheme();
@@ -122,10 +165,13 @@ std::optional<int> extend_window(const pb::Problem& problem, int frontier_index,
   if (control.window_end() >= problem.slice_count() || added_count * kExtensionsPerWindow < width) {
     return std::nullopt;
   }
-  const int end = get_segment_begin(problem, find_segment_index(problem, frontier_index) + width);
+  int end = get_segment_begin(problem, find_segment_index(problem, frontier_index) + width);
   const std::optional<int> level_index = choose_extension_level(
       problem, control, end, get_budget(problem, frontier_index) - error_bound);
   if (!level_index) return std::nullopt;
+  end = limit_window_end(problem, control, estimate_levels(problem, control)[*level_index],
+                         frontier_index, end);
+  if (end <= control.window_end()) return std::nullopt;
   pb::SweepControl::Level& level = *control.mutable_levels(*level_index);
   level.set_pending_count(level.pending_count() +
                           count_segments(problem, control.window_end(), end));
@@ -146,9 +192,12 @@ std::optional<int> open_window(const pb::Problem& problem, int frontier_index, d
       std::max(2, std::min(problem.scheme().initial_window(), get_segment_count(problem) / 2));
   const auto can_open = [&](int index) {
     const int remaining_count = count_remaining_segments(problem, index);
-    return remaining_count >= min_segment_count &&
-           choose_level(levels, (get_budget(problem, index) - error_bound) / remaining_count,
-                        problem.scheme().single_sweep().max_relative_cost());
+    if (remaining_count < min_segment_count) return false;
+    const std::optional<int> level_index =
+        choose_level(levels, (get_budget(problem, index) - error_bound) / remaining_count,
+                     problem.scheme().single_sweep().max_relative_cost());
+    const int end = get_segment_begin(problem, find_segment_index(problem, index) + 2);
+    return level_index && limit_window_end(problem, control, levels[*level_index], index, end) == end;
   };
   int index = std::max(frontier_index, problem.scheme().single_sweep().opening_index());
   while (index < problem.slice_count() && !can_open(index))

@@ -69,7 +69,7 @@ class MethodChooser {
       reason = get_rule();
       scheme = reason == pb::SCHEME_REASON_WORK_LIMIT ? choose_by_work() : choose_by_time();
     }
-    if (scheme) scheme->set_reason(reason);
+    if (scheme && scheme->reason() == pb::SCHEME_REASON_UNRECORDED) scheme->set_reason(reason);
     return scheme;
   }
 
@@ -87,10 +87,15 @@ class MethodChooser {
     Result<pb::SchemeParameters> parallel =
         make_scheme(has_accurate_solver() ? Method::kSingleSweep : Method::kWindowed);
     RETURN_IF_ERROR(parallel);
-    if (parallel->predicted_work_ratio() <= kMaxWorkRatio &&
-        std::ranges::count(problem_.split_solver_indexes(), parallel->coarse_solver_index()) > 0)
-      return parallel;
-    return replace_by_sequential(*parallel);
+    Result<pb::SchemeParameters> sequential = replace_by_sequential(*parallel);
+    RETURN_IF_ERROR(sequential);
+    sequential->set_coarse_time_factor(parallel->coarse_time_factor());
+    if (predict_cpu_time_ratio(*parallel) > kMaxWorkRatio ||
+        std::ranges::count(problem_.split_solver_indexes(), parallel->coarse_solver_index()) == 0)
+      return sequential;
+    if (!parallel->has_single_sweep() || can_afford_miss(problem_, *parallel)) return parallel;
+    sequential->set_reason(pb::SCHEME_REASON_FEW_SEGMENTS);
+    return sequential;
   }
 
   Result<pb::SchemeParameters> choose_by_time() {

@@ -8,6 +8,7 @@
 #include "scheme/selection/method.h"
 #include "scheme/selection/method_choice.h"
 #include "scheme/selection/scheme_parameters.h"
+#include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
 namespace {
@@ -22,16 +23,18 @@ std::string describe_missing_budget(const pb::Problem& problem) {
 }
 
 std::string describe_work_limit(const pb::Problem& problem) {
-  const double work_ratio = problem.scheme().predicted_parallel_work_ratio();
-  if (work_ratio <= kMaxWorkRatio && get_method(problem) == Method::kSequential) {
+  const pb::SchemeParameters& scheme = problem.scheme();
+  const double time_ratio = predict_cpu_time_ratio(scheme);
+  if (time_ratio <= kMaxWorkRatio && get_method(problem) == Method::kSequential) {
     return fmt::format("model {} can split its fine solver in space, but not its coarse solver",
                        problem.model().name());
   }
   return fmt::format(
       "model {} can be split in space, and Parareal is predicted to take {:.2f} times the serial "
-      "work, {} the limit of {}",
-      problem.model().name(), work_ratio, work_ratio <= kMaxWorkRatio ? "within" : "above",
-      kMaxWorkRatio);
+      "work{}, {} the limit of {}",
+      problem.model().name(), scheme.predicted_parallel_work_ratio(),
+      get_coarse_time_factor(scheme) == 1 ? "" : fmt::format(" and {:.2f} times its CPU time", time_ratio),
+      time_ratio <= kMaxWorkRatio ? "within" : "above", kMaxWorkRatio);
 }
 
 std::string describe_fastest(const pb::Problem& problem, const std::string& criterion) {
@@ -106,6 +109,11 @@ std::string describe_reason(const pb::Problem& problem) {
       return fmt::format("model {} has no coarse solver", model_name);
     case pb::SCHEME_REASON_WORK_LIMIT:
       return describe_work_limit(problem);
+    case pb::SCHEME_REASON_FEW_SEGMENTS:
+      return fmt::format(
+          "model {} can be split in space, and with slices={}, one repeated slice would take "
+          "Parareal above {} times the serial work",
+          model_name, problem.slice_count(), kMaxWorkRatio);
     case pb::SCHEME_REASON_FASTEST_ON_SHARE:
       return describe_fastest(problem,
                               fmt::format("need the least work for a speed-up of {:g} without "

@@ -65,6 +65,22 @@ std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int le
   return std::nullopt;
 }
 
+double get_coarse_time_factor(const pb::SchemeParameters& scheme) {
+  return scheme.coarse_time_factor() > 0 ? scheme.coarse_time_factor() : 1;
+}
+
+double predict_cpu_time_ratio(const pb::SchemeParameters& scheme) {
+  return 1 + get_coarse_time_factor(scheme) * (scheme.predicted_parallel_work_ratio() - 1);
+}
+
+bool can_afford_miss(const pb::Problem& problem, const pb::SchemeParameters& scheme) {
+  const pb::SingleSweepParameters& parameters = scheme.single_sweep();
+  const auto level = std::ranges::find(parameters.levels(), scheme.coarse_solver_index(),
+                                       &SweepLevel::solver_index);
+  return 1 + 2 * get_coarse_time_factor(scheme) * level->relative_cost() <=
+         (parameters.max_work_ratio() - 1) * count_scheme_segments(problem, scheme);
+}
+
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
                                          int segment_slice_count, double max_work_ratio,
                                          pb::SchemeParameters& scheme) {
@@ -80,7 +96,10 @@ Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem
   scheme.set_coarse_solver_index(levels[level_index].solver_index());
 
   parameters.mutable_levels()->Assign(levels.begin(), levels.end());
-  parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1));
+  scheme.set_coarse_time_factor(model.get_info().coarse_time_factor);
+  parameters.set_max_work_ratio(max_work_ratio);
+  parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1) /
+                                   get_coarse_time_factor(scheme));
   if (levels[level_index].relative_cost() > parameters.max_relative_cost()) return {};
 
   // A solver may need short steps while the initial state is out of balance. The last slice shows

@@ -25,7 +25,16 @@ std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_d
 std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index,
                                       double max_defect);
 
-// Sets the segments, scheme.single_sweep and scheme.coarse_solver_index.
+double get_coarse_time_factor(const pb::SchemeParameters& scheme);
+
+// predicted_parallel_work_ratio in CPU time, if all work beyond the serial solve's is coarse.
+double predict_cpu_time_ratio(const pb::SchemeParameters& scheme);
+
+// Whether a single sweep's smallest window, of two segments, is within max_work_ratio if the second
+// one is solved again.
+bool can_afford_miss(const pb::Problem& problem, const pb::SchemeParameters& scheme);
+
+// Sets the segments, single_sweep, coarse_solver_index and coarse_time_factor of `scheme`.
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
                                          int segment_slice_count, double max_work_ratio,
                                          pb::SchemeParameters& scheme);
