@@ -18,8 +18,10 @@ struct Step {
   ForcingSample forcing;
 };
 
-// The columns that a block's levels need as scratch memory in an implicit step.
-inline constexpr int kImplicitScratchColumnCount = 4 * kBlockWidth;
+// The vectors of columns that an implicit step solves together, and the columns of scratch memory
+// that their levels need.
+inline constexpr int kImplicitBatchGroupCount = 9;
+inline constexpr int kImplicitScratchColumnCount = 4 * kBlockWidth * kImplicitBatchGroupCount;
 
 // The largest sums of off-diagonal coefficients in any cell, per second of model time, with the
 // currents at full strength. An explicit step is monotone if its duration * rate <= 1.

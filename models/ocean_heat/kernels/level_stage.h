@@ -1,130 +1,69 @@
 // The kernels of the multirate solver's deep levels. multirate_steps.h has their formulas.
 #pragma once
 
-#include "ocean_heat/kernels/column_group.h"
+#include "ocean_heat/kernels/level_row.h"
 #include "ocean_heat/kernels/multirate_step.h"
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
 
-// The horizontal terms of ColumnGroup along one row of a single level, where that class's setup
-// would cost more than the update.
-class LevelRow {
- public:
-  LevelRow(const LevelView& view, const LevelStage& stage, int y_index)
-      : stride_(view.stencil->layout.row_stride),
-        first_index_(view.stencil->layout.get_column_index(0, y_index)),
-        level_(broadcast_value(view.level)),
-        input_(stage.input + first_index_),
-        level_counts_(&view.stencil->level_counts[first_index_]),
-        eastward_(view.eastward + first_index_),
-        northward_(view.northward + first_index_),
-        west_diffusion_(view.stencil->west_diffusion.data()),
-        east_diffusion_(view.stencil->east_diffusion.data()),
-        x_advection_(view.stencil->x_advection.data()),
-        row_(scale_row_coefficients(view.stencil->rows[y_index], stage.duration_s,
-                                    stage.current_scale)) {}
-
-  int64_t get_column_index(int64_t x_index) const { return first_index_ + x_index; }
-
-  // Returns `value` in the columns that are wet, and +0.0 in the others. `offset` is an x index,
-  // plus the row stride for each row to the north.
-  template <LevelKind kKind>
-  Vector mask_dry(int64_t offset, Vector value) const {
-    if constexpr (kKind == LevelKind::kInterior) return value;
-    return load_vector(level_counts_ + offset) > level_ ? value : Vector{};
-  }
-
-  // Unspecified in dry cells. The values of dry neighbours have no effect, even if not finite.
-  template <LevelKind kKind>
-  Vector compute_horizontal_increment(int64_t x_index, Vector centre) const {
-    const auto compute_term = [&](int64_t offset, Vector diffusion, Vector advection,
-                                  const float* velocities, Vector neighbour) {
-      const Vector weight =
-          compute_upwind_weight(diffusion, advection, load_vector(velocities + x_index));
-      return mask_dry<kKind>(x_index + offset, weight * (neighbour - centre));
-    };
-    const double* input = input_ + x_index;
-    const Vector x_advection = row_.x_advection * load_vector(x_advection_ + x_index);
-    const Vector west =
-        compute_term(-1, row_.x_diffusion * load_vector(west_diffusion_ + x_index), x_advection,
-                     eastward_, shift_in_west(load_vector(input - kLaneCount), centre));
-    const Vector east =
-        compute_term(1, row_.x_diffusion * load_vector(east_diffusion_ + x_index), -x_advection,
-                     eastward_ + 1, shift_in_east(centre, load_vector(input + kLaneCount)));
-    const Vector south = compute_term(-stride_, broadcast_value(row_.south_diffusion),
-                                      broadcast_value(row_.south_advection), northward_,
-                                      load_vector(input - stride_));
-    const Vector north = compute_term(stride_, broadcast_value(row_.north_diffusion),
-                                      broadcast_value(-row_.north_advection), northward_ + stride_,
-                                      load_vector(input + stride_));
-    return (west + east) + (south + north);
-  }
-
- private:
-  int64_t stride_;
-  int64_t first_index_;
-  Vector level_;
-  const double* input_;
-  const double* level_counts_;
-  const float* eastward_;
-  const float* northward_;
-  const double* west_diffusion_;
-  const double* east_diffusion_;
-  const double* x_advection_;
-  RowCoefficients row_;
-};
-
-template <LevelKind kKind>
-Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int64_t x_index) {
-  const int64_t index = row.get_column_index(x_index);
-  const Vector centre = load_vector(stage.input + index);
-  Vector vertical = stage.earlier_weight * load_vector(stage.earlier_increments + index) +
-                    stage.later_weight * load_vector(stage.later_increments + index);
-  if (stage.above.later != nullptr) {
-    vertical += stage.above.weight * compute_adjacent_difference(stage.above, index, centre);
-  }
-  const Vector euler =
-      centre + (row.compute_horizontal_increment<kKind>(x_index, centre) + vertical);
-  const Vector previous = load_vector(stage.previous + index);
-  const Vector change = stage.euler_weight * (euler - previous);
-  if (stage.weight == 1) return previous + change;
-  const Vector start = load_vector(stage.start + index);
-  return start + stage.weight * ((previous - start) + change);
-}
-
-[[gnu::flatten]] static int64_t run_level_stage(const LevelView& view, const LevelStage& arguments,
-                                                RowSpan span) {
+// kHasAbove is whether the stage has the fields of `above`, and kHasWeight whether its weight is not
+// 1. A branch on either would slow the loop.
+template <bool kHasAbove, bool kHasWeight>
+int64_t compute_stage_row(const LevelView& view, const LevelStage& arguments, RowSpan span) {
   const LevelStage stage = arguments;  // No store can alias the copy, so it stays in registers.
-  const LevelRow row(view, stage, span.y_index);
-  const int level = view.level;
-  const int64_t first_block = row.get_column_index(0) / kBlockWidth;
-  const int* open_level_counts = &view.stencil->block_open_level_counts[first_block];
-  const int* level_counts = &view.stencil->block_level_counts[first_block];
+  const Stencil& stencil = *view.stencil;
+  const RowCoefficients coefficients =
+      scale_row_coefficients(stencil.rows[span.y_index], stage.duration_s, stage.current_scale);
+  const LevelRow<FieldKind::kSingleLevel> row(view, stage.input, coefficients, span.y_index);
+  const XFactors x_factors(stencil);
   int64_t interior_count = 0;
   Vector update_counts{};
-  double* output = stage.output + row.get_column_index(0);
-  const auto get_block = [](int x_index) { return static_cast<unsigned>(x_index) / kBlockWidth; };
-  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end;) {
-    int interior_end = x_index;
-    while (x_index >= span.x_begin && interior_end + kLaneCount <= span.x_end &&
-           level < open_level_counts[get_block(interior_end)]) {
-      interior_end += kLaneCount;
-    }
-    interior_count += interior_end - x_index;
-    for (int64_t index = x_index; index < interior_end; index += kLaneCount) {
-      store_vector(output + index, compute_stage_output<LevelKind::kInterior>(row, stage, index));
-    }
-    x_index = interior_end;
-    if (x_index < span.x_end && level < level_counts[get_block(x_index)]) {
-      const LaneRange lanes(span.x_begin - x_index, span.x_end - x_index);
-      lanes.store_lanes(output + x_index,
-                        compute_stage_output<LevelKind::kAny>(row, stage, x_index));
-      update_counts +=
-          lanes.select_lanes(row.mask_dry<LevelKind::kAny>(x_index, broadcast_value(1)), Vector{});
-    }
-    x_index += kLaneCount;
-  }
+  row.visit_groups(
+      span.x_begin, span.x_end, view.level, [&]<LevelKind kKind>(int64_t x_index, LaneRange lanes) {
+        const int64_t index = row.get_cell_index(x_index);
+        const Vector centre = load_vector(stage.input + index);
+#ifdef PF
+      {const int64_t i = index + PF * 208;
+      __builtin_prefetch(stage.input + i + 208, 0, 2);
+      __builtin_prefetch(stage.output + i, 0, 2);
+      __builtin_prefetch(stage.earlier_increments + i, 0, 2);
+      __builtin_prefetch(stage.later_increments + i, 0, 2);
+      __builtin_prefetch(view.eastward + i, 0, 2);
+      __builtin_prefetch(view.northward + i + 208, 0, 2);}
+#endif
+        Vector vertical = stage.earlier_weight * load_vector(stage.earlier_increments + index) +
+                          stage.later_weight * load_vector(stage.later_increments + index);
+        if constexpr (kHasAbove)
+          vertical += stage.above.weight * compute_adjacent_difference(stage.above, index, centre);
+        const Vector horizontal = row.compute_horizontal_increment<kKind>(
+            x_index, x_factors.load_coefficients(coefficients, x_index), centre);
+        const Vector previous = load_vector(stage.previous + index);
+        const Vector change = stage.euler_weight * ((centre + (horizontal + vertical)) - previous);
+        if constexpr (kHasWeight) {
+          const Vector start = load_vector(stage.start + index);
+          lanes.store_lanes(stage.output + index,
+                            start + stage.weight * ((previous - start) + change));
+        } else {
+          lanes.store_lanes(stage.output + index, previous + change);
+        }
+        if constexpr (kKind == LevelKind::kInterior) {
+          interior_count += kLaneCount;
+        } else {
+          update_counts +=
+              lanes.select_lanes(row.mask_dry<kKind>(x_index, broadcast_value(1)), Vector{});
+        }
+      });
   return interior_count + static_cast<int64_t>(sum_lanes(update_counts));
+}
+
+[[gnu::flatten]] static int64_t run_level_stage(const LevelView& view, const LevelStage& stage,
+                                                RowSpan span) {
+  if (stage.above.later != nullptr) {
+    return stage.weight == 1 ? compute_stage_row<true, false>(view, stage, span)
+                             : compute_stage_row<true, true>(view, stage, span);
+  }
+  return stage.weight == 1 ? compute_stage_row<false, false>(view, stage, span)
+                           : compute_stage_row<false, true>(view, stage, span);
 }
 
 [[gnu::flatten]] static bool compute_vertical_increments(const LevelView& view,

@@ -1,8 +1,7 @@
 // The multirate solver's kernels. multirate_steps.h has their formulas.
 #pragma once
 
-#include "ocean_heat/kernels/column_group.h"
-#include "ocean_heat/kernels/imex_step.h"
+#include "ocean_heat/kernels/vertical_solver.h"
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
 
@@ -16,92 +15,77 @@ inline Vector compute_adjacent_difference(const AdjacentLevel& adjacent, int64_t
                                                                                  : Vector{};
 }
 
-// The explicit terms of a MultistepStep, for the levels of one group in descending order.
+// The explicit terms of a MultistepStep on one level of a row.
+template <bool kIsSurface, bool kIsLast>
 class MultistepRightSide {
  public:
-  MultistepRightSide(const BasinView& basin, const MultistepStep& multistep,
-                     const ColumnGroup& group)
-      : multistep_(multistep),
-        group_(group),
-        duration_s_(basin.parent.step_duration_s),
-        restoring_weight_(duration_s_ * basin.stencil.restoring_rate),
-        last_level_(basin.stencil.layout.level_count - 1),
-        surface_index_(basin.stencil.layout.get_surface_index(group.get_column_index())) {}
+  // Raises `max_inversions` to the difference of the level below from the last level.
+  MultistepRightSide(const GroupRow& row, int level, const MultistepStep& multistep,
+                     Vector& max_inversions)
+      : row_(row),
+        multistep_(multistep),
+        old_increments_(multistep.old_increments),
+        increments_(multistep.increments),
+        divergences_(multistep.divergences),
+        flux_weight_(broadcast_value(row.step.duration_s *
+                                     row.basin.stencil.levels[level].inverse_thickness)),
+        increment_weight_(broadcast_value(1 + multistep.trend_weight)),
+        trend_weight_(broadcast_value(multistep.trend_weight)),
+        start_weight_(broadcast_value(multistep.start_weight)),
+        previous_weight_(broadcast_value(multistep.previous_weight)),
+        step_count_(broadcast_value(multistep.step_count)),
+        max_inversions_(max_inversions) {}
 
-  template <LevelKind kKind>
-  Vector compute_value(int level, Vector centre, Vector lower_flux) {
-    const int64_t cell_index = surface_index_ + int64_t{level} * kBlockWidth;
-    const Vector increment = compute_explicit_increment<kKind>(level, centre);
-    const Vector divergence = duration_s_ * group_.get_level_coefficients(level).inverse_thickness *
-                              (lower_flux - upper_flux_);
-    upper_flux_ = lower_flux;
-    Vector sum =
-        ((1 + multistep_.trend_weight) * increment + multistep_.start_weight * divergence) +
-        (multistep_.previous_weight * load_vector(multistep_.divergences + cell_index) -
-         multistep_.trend_weight * load_vector(multistep_.old_increments + cell_index));
-    group_.store_lanes<kKind>(multistep_.increments + cell_index, increment);
-    group_.store_lanes<kKind>(multistep_.divergences + cell_index, divergence);
-    if (level == 0) sum += group_.compute_surface_increment(Vector{});
-    return centre + multistep_.step_count * sum;
-  }
-
-  Vector get_difference_below() const {
-    return group_.get_lanes().select_lanes(difference_below_, Vector{});
+  Vector operator()(const CellGroup& cells) const {
+    Vector increment = cells.horizontal_increment;
+    if constexpr (kIsSurface)
+      increment -= row_.step.duration_s * row_.basin.stencil.restoring_rate * cells.centre;
+    if constexpr (kIsLast) increment += compute_bottom_increment(cells);
+    const Vector divergence = flux_weight_ * cells.net_flux;
+    Vector sum = (increment_weight_ * increment + start_weight_ * divergence) +
+                 (previous_weight_ * load_vector(divergences_ + cells.cell_index) -
+                  trend_weight_ * load_vector(old_increments_ + cells.cell_index));
+    cells.lanes.store_lanes(increments_ + cells.cell_index, increment);
+    cells.lanes.store_lanes(divergences_ + cells.cell_index, divergence);
+    if constexpr (kIsSurface)
+      sum += ColumnGroup(row_, static_cast<int>(cells.x_index)).compute_surface_increment(Vector{});
+    return cells.centre + step_count_ * sum;
   }
 
  private:
-  template <LevelKind kKind>
-  Vector compute_explicit_increment(int level, Vector centre) {
-    Vector increment = group_.compute_horizontal_increment<kKind>(level, centre);
-    if (level == 0) increment -= restoring_weight_ * centre;
-    if (kKind == LevelKind::kAny && level == last_level_) {
-      difference_below_ =
-          compute_adjacent_difference(multistep_.below, group_.get_column_index(), centre);
-      double* sums = multistep_.last_level_sums + group_.get_column_index();
-      group_.store_lanes<kKind>(sums, load_vector(sums) + multistep_.sum_weight * centre);
-      increment += multistep_.below.weight * difference_below_;
-    }
-    return increment;
+  Vector compute_bottom_increment(const CellGroup& cells) const {
+    const int64_t column_index = row_.column_index + cells.x_index;
+    const Vector difference =
+        compute_adjacent_difference(multistep_.below, column_index, cells.centre);
+    max_inversions_ = select_max(cells.lanes.select_lanes(difference, Vector{}), max_inversions_);
+    double* sums = multistep_.last_level_sums + column_index;
+    cells.lanes.store_lanes(sums, load_vector(sums) + multistep_.sum_weight * cells.centre);
+    return multistep_.below.weight * difference;
   }
 
-  MultistepStep multistep_;  // A copy, which no store can alias.
-  const ColumnGroup& group_;
-  double duration_s_;
-  double restoring_weight_;
-  int last_level_;
-  int64_t surface_index_;
-  Vector upper_flux_{};
-  Vector difference_below_{};
+  const GroupRow& row_;
+  const MultistepStep& multistep_;
+  // Copies, which no store can alias.
+  const double* old_increments_;
+  double* increments_;
+  double* divergences_;
+  Vector flux_weight_, increment_weight_, trend_weight_, start_weight_, previous_weight_;
+  Vector step_count_;
+  Vector& max_inversions_;
 };
 
 [[gnu::flatten]] static MultistepResult run_multistep_step(const BasinView& basin, const Step& step,
                                                            const MultistepStep& multistep,
                                                            RowSpan span) {
-  const double implicit_duration_s = multistep.end_weight * multistep.step_count * step.duration_s;
-  Vector update_counts{};  // Integers, so the order of summation does not matter.
+  const GroupRow row(basin, step, span);
   Vector max_inversions{};
-  visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
-    MultistepRightSide right_side(basin, multistep, group);
-    if (implicit_duration_s > 0) {
-      update_counts +=
-          VerticalSolver(group, implicit_duration_s, multistep.scratch)
-              .solve_columns([&]<LevelKind kKind>(int level, Vector centre, Vector lower_flux) {
-                return right_side.compute_value<kKind>(level, centre, lower_flux);
-              });
-    } else {
-      group.visit_levels_downward(0, [&]<LevelKind kKind>(int level) {
-        const Vector centre = group.load_input(level);
-        const Vector lower_flux =
-            group.compute_vertical_flux<kKind>(level, group.load_input(level + 1) - centre);
-        group.store_output<kKind>(level,
-                                  right_side.compute_value<kKind>(level, centre, lower_flux));
-      });
-      update_counts += group.get_level_counts();
-    }
-    max_inversions = select_max(right_side.get_difference_below(), max_inversions);
-  });
-  return {static_cast<int64_t>(sum_lanes(update_counts)),
-          has_positive_lane(max_inversions - kMinInversionK)};
+  const double duration_s = multistep.end_weight * multistep.step_count * step.duration_s;
+  const int64_t update_count =
+      duration_s > 0 ? solve_columns</*kIsImplicit=*/true, MultistepRightSide>(
+                           row, duration_s, multistep.scratch, multistep, max_inversions)
+                     : solve_columns</*kIsImplicit=*/false, MultistepRightSide>(
+                           row, 0, multistep.scratch, multistep, max_inversions);
+  return {update_count, has_positive_lane(max_inversions - kMinInversionK)};
 }
 
 [[gnu::flatten]] static void compute_horizontal_rates(const BasinView& view,
