@@ -420,7 +420,7 @@ paths:
                 jobs:
                   type: array
                   minItems: 1
-                  maxItems: 256
+                  maxItems: 20000
                   items: { $ref: "#/components/schemas/Job" }
                 solve_slots:
                   type: integer

@@ -58,12 +58,17 @@ class Cluster:
         shutil.rmtree(self.nodes[node_index]["data_directory"])
 
     def send_request(
-        self, node_index: int, method: str, path: str, body: Document | None = None
+        self,
+        node_index: int,
+        method: str,
+        path: str,
+        body: Document | None = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> tuple[int, bytes]:
         """Makes one attempt. The status is 0 after a transport error."""
         address = self.nodes[node_index]["api_url"].removeprefix("http://")
         token = (self.directory / "token").read_text().strip()
-        connection = http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_S)
+        connection = http.client.HTTPConnection(address, timeout=timeout_s)
         try:
             content = json.dumps(body) if body else None
             connection.request(method, path, content, {"Authorization": f"Bearer {token}"})

@@ -12,6 +12,7 @@ from pathlib import Path
 from night_benchmark.client import Document
 
 from queue_benchmark.cluster import NODE_COUNT, Cluster, open_cluster, wait_until
+from queue_benchmark.deadlines import assign_deadlines, check_deadlines, plan_night
 from queue_benchmark.jobs import get_serial_s, make_night
 from queue_benchmark.probes import measure_requests, submit_job
 
@@ -31,6 +32,8 @@ def parse_options() -> argparse.Namespace:
     add("--slots", type=int, default=12, help="of each of the five nodes")
     add("--probe-s", type=float, default=30, help="the duration of each probe")
     add("--faults", nargs="*", choices=["kill", "pause"], default=[], help="one probe for each")
+    add("--plan", action="store_true", help="first plans the whole night")
+    add("--deadline-slack", type=float, help="gives each run a deadline with this much slack")
     add("--verify", type=int, default=50, help="the runs to compare with the serial solve")
     add("--cancel", action="store_true", help="ends after the probes, without the night")
     add("--restart", action="store_true", help="then restarts all nodes and replaces a disk")
@@ -111,6 +114,10 @@ def measure_recovery(cluster: Cluster, run_id: str) -> Document:
 def run_night(cluster: Cluster, options: argparse.Namespace) -> bool:
     """Returns whether every run has completed with the right answer."""
     jobs = make_night(options)
+    if options.plan:
+        print_result("plan", plan_night(cluster, jobs))
+    if options.deadline_slack is not None:
+        assign_deadlines(jobs, NODE_COUNT * options.slots, options.deadline_slack)
     start_time_s = time.monotonic()
     with ThreadPoolExecutor(SUBMISSION_THREAD_COUNT) as executor:
         run_ids = list(executor.map(lambda item: submit_job(cluster, *item), enumerate(jobs)))
@@ -132,6 +139,8 @@ def run_night(cluster: Cluster, options: argparse.Namespace) -> bool:
     checks = check_runs(cluster, run_ids, options.verify)
     timing = {"makespan_s": makespan_s, "floor_s": floor_s, "ratio": makespan_s / floor_s}
     print_result("night", timing | checks)
+    if options.deadline_slack is not None:
+        print_result("deadlines", check_deadlines(cluster, run_ids))
     if options.restart:
         print_result("recovery", measure_recovery(cluster, run_ids[0]))
     return not checks["incomplete_count"] and not checks["wrong_count"]

@@ -97,7 +97,10 @@ class Backend {
   virtual void solve_task(const pb::Job& job, const pb::Task& task,
                           Callback<pb::TaskResult> callback) = 0;
   // Times the solvers of `job`, whose problem is complete, in a worker process of this node.
+  // The sample has no artificial cost.
   virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;
+  // What multiplies the artificial cost on this node.
+  virtual double get_cost_scale() const = 0;
   virtual CostSnapshot get_cost_snapshot() const = 0;
 
   // `size_bytes` is at most kMaxStreamedBlobSizeBytes. Fails with kResourceExhausted if the disk is

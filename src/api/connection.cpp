@@ -264,14 +264,15 @@ class Connection {
     BufferReservation reservation(state_->reserved_buffer_size_bytes);
     if (is_authenticated && !parser.is_done()) {
       const uint64_t size_bytes = parser.content_length().value_or(kMaxJsonSizeBytes);
-      if (size_bytes > kMaxJsonSizeBytes) co_return refuse_body_size(kMaxJsonSizeBytes);
+      if (size_bytes > routed.max_body_size_bytes)
+        co_return refuse_body_size(routed.max_body_size_bytes);
       if (!reservation.try_reserve(size_bytes)) {
         co_return make_error_response(make_error(
             ErrorCode::kUnavailable,
             "this node has reached its limit of {} bytes for the bodies of unanswered requests",
             kMaxReservedBufferSizeBytes));
       }
-      parser.body_limit(kMaxJsonSizeBytes);
+      parser.body_limit(size_bytes);
       co_await invite_body(parser);
       const auto outcome = co_await http::async_read(stream_, buffer_, parser, kReturnError);
       if (std::get<0>(outcome)) co_return refuse_unparsed_request(std::get<0>(outcome));

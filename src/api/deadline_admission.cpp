@@ -91,7 +91,8 @@ DeadlineVerdict judge_deadline(const Workload& workload, const ForecastInput& ru
 void judge_after_listing(Workload& workload, const ForecastInput& run, std::chrono::seconds max_age,
                          const std::function<void(const DeadlineVerdict&)>& callback) {
   const auto judge_run = [&workload, run, max_age, callback] {
-    const DeadlineVerdict verdict = judge_deadline(workload, run);
+    DeadlineVerdict verdict = judge_deadline(workload, run);
+    if (run.sample) verdict.sampled_step_s = run.sample->fine_step_s;
     // The run may replace one that has just been cancelled through another node.
     if (verdict.is_infeasible && max_age.count() > 0 &&
         workload.get_active_run_count() <= kMaxRelistedRunCount) {

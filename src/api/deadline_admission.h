@@ -13,6 +13,7 @@ namespace parareal::api {
 struct DeadlineVerdict {
   bool is_infeasible = false;
   std::vector<std::string> warnings{};
+  double sampled_step_s = 0;  // As in pb::Job.
 };
 
 // A deadline is infeasible if the forecast leaves it, or another run's, too little slack. The later

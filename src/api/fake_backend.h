@@ -52,6 +52,7 @@ class FakeBackend final : public Backend {
     callback(sample);
   }
 
+  double get_cost_scale() const override { return 1; }
   CostSnapshot get_cost_snapshot() const override { return costs; }
 
   Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,

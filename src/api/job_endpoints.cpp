@@ -72,6 +72,7 @@ void refuse_new_run(Service& service, const Submission& submission, const Result
 void submit_complete_job(Service& service, const Submission& submission, pb::Job job,
                          const DeadlineVerdict& verdict) {
   job.set_is_deadline_infeasible(verdict.is_infeasible);
+  job.set_sampled_step_s(verdict.sampled_step_s);
   const Responder& respond = submission.respond;
   pb::ClientRequest request;
   request.mutable_submit()->set_request_id(submission.request_id);
@@ -113,7 +114,10 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
       checked = make_error(ErrorCode::kInvalidArgument, "{}", *divergence_error);
     refuse_new_run(service, submission, checked, [&service, submission, jobs] {
       admit_deadline(
-          service.workload, {jobs.front(), compute_run_id(submission.request_id)},
+          service.workload,
+          {.job = jobs.front(),
+           .run_id = compute_run_id(submission.request_id),
+           .queue_position = kLastQueuePosition},
           std::bind_front(submit_complete_job, std::ref(service), submission, jobs.front()));
     });
   };
@@ -200,8 +204,8 @@ Result<PlanRequest> parse_plan_request(const json& body) {
   JsonReader reader(body, "the request body");
   const json* documents = reader.get_value("jobs");
   if (documents == nullptr || !documents->is_array() || documents->empty() ||
-      documents->size() > kMaxPlannedJobCount) {
-    reader.refuse_value("jobs", fmt::format("an array of 1 to {} jobs", kMaxPlannedJobCount));
+      documents->size() > kMaxUnfinishedRunCount) {
+    reader.refuse_value("jobs", fmt::format("an array of 1 to {} jobs", kMaxUnfinishedRunCount));
   }
   const json* durations = reader.get_value("peer_serial_durations_s");
   const auto is_duration = [](const json& value) {

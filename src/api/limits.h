@@ -9,6 +9,7 @@ namespace parareal::api {
 
 inline constexpr uint32_t kMaxHeaderSizeBytes = 16 << 10;
 inline constexpr uint64_t kMaxJsonSizeBytes = 1 << 20;
+inline constexpr uint64_t kMaxPlanSizeBytes = 16 << 20;  // A plan has a whole night's jobs.
 // For the request bodies of all connections.
 inline constexpr uint64_t kMaxReservedBufferSizeBytes = 32 << 20;
 // A buffer up to this size is not counted, so that an ordinary request is always served.

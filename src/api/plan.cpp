@@ -34,7 +34,8 @@ double compute_peer_time_ratio(const pb::Job& job, const Result<SolverSample>& s
 std::vector<ForecastInput> make_inputs(std::span<const pb::Job> jobs, const Samples& samples,
                                        const PlanOptions& options) {
   std::vector<ForecastInput> inputs;
-  for (const pb::Job& job : jobs) inputs.push_back({job});
+  for (const pb::Job& job : jobs)
+    inputs.push_back({.job = job, .queue_position = kLastQueuePosition});
   if (samples.empty()) return inputs;
   const double ratio =
       compute_peer_time_ratio(jobs[0], samples[0], options.peer_serial_durations_s);

@@ -20,6 +20,7 @@ struct Route {
   Endpoint* endpoint;
   Access access = Access::kOperator;
   bool requires_ready_node = true;
+  uint64_t max_body_size_bytes = kMaxJsonSizeBytes;
 };
 
 constexpr std::array kRoutes{
@@ -50,7 +51,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/data-sets/:data_set/blobs/:sha256", download_data_set_blob, kViewer},
     Route{"PUT", "/v1/data-sets/:data_set/content", complete_data_set, kOwner},
     Route{"GET", "/v1/models/:model_name", get_registered_model, kViewer},
-    Route{"POST", "/v1/plan", plan_jobs, kAnalyst},
+    Route{"POST", "/v1/plan", plan_jobs, kAnalyst, true, kMaxPlanSizeBytes},
     Route{"GET", "/v1/ensembles", list_ensembles, kViewer},
     Route{"GET", "/v1/ensembles/:ensemble", get_ensemble, kViewer},
     Route{"POST", "/v1/ensembles/:ensemble/cancel", cancel_ensemble, kAnalyst},
@@ -143,7 +144,8 @@ void Router::route_request(const RequestHeader& header, const Callback<RoutedReq
     authorize_request(backend_, route->access, fmt::format("{} {}", route->method, route->path),
                       std::move(request), [route, callback](Result<Request> authorized) {
                         if (!authorized) return callback(authorized.error());
-                        callback(RoutedRequest{*std::move(authorized), route->endpoint});
+                        callback(RoutedRequest{*std::move(authorized), route->endpoint,
+                                               route->max_body_size_bytes});
                       });
   };
   if (!request.is_authenticated) return authorize(Principal{});

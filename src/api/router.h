@@ -6,6 +6,7 @@
 
 #include "api/authenticator.h"
 #include "api/endpoints.h"
+#include "api/limits.h"
 #include "api/server.h"
 
 namespace parareal::api {
@@ -20,6 +21,7 @@ struct RequestHeader {
 struct RoutedRequest {
   Request request;               // Without its body.
   Endpoint* endpoint = nullptr;  // Null for a blob upload, which the connection streams itself.
+  uint64_t max_body_size_bytes = kMaxJsonSizeBytes;
 };
 
 class Router {

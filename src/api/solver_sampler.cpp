@@ -1,5 +1,6 @@
 #include "api/solver_sampler.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "api/limits.h"
@@ -10,15 +11,22 @@ namespace {
 
 constexpr std::chrono::minutes kSharedSampleLifetime{10};
 
+// Of a batch, this many jobs get a sample of their own.
+constexpr size_t kMaxSeparateSampleCount = 64;
+
+// Jobs with one key have the same solvers and state size.
+std::string format_solver_key(const pb::Problem& problem) {
+  return fmt::format("{} {} {} {} {}", problem.model().name(),
+                     format_hex(problem.model().bundle().digest()), problem.state_size_bytes(),
+                     problem.scheme().coarse_solver_index(), problem.slots_per_solve());
+}
+
 // Any parameter of a plug-in may change its cost, whereas the grid decides that of ocean-heat.
 Digest compute_cost_key(const pb::Job& job) {
   const pb::Problem& problem = job.problem();
-  std::string key = fmt::format("{} {} {} {} {} {}", problem.model().name(),
-                                format_hex(problem.model().bundle().digest()),
-                                problem.state_size_bytes(), problem.scheme().coarse_solver_index(),
-                                job.step_cost_us(), job.ensemble().ensemble_id());
+  std::string key = format_solver_key(problem);
   if (!problem.model().has_bundle()) return compute_digest(key);
-  key += fmt::format(" {} {} ", problem.slots_per_solve(),
+  key += fmt::format(" {} {} ", job.ensemble().ensemble_id(),
                      problem.step_count() / problem.slice_count());
   for (const pb::ModelParameter& parameter : problem.model().parameters()) {
     if (!job.has_ensemble()) key += parameter.SerializeAsString();
@@ -40,7 +48,7 @@ void SolverSampler::share_sample(const pb::Job& job, std::function<void()> callb
   if (entry->second.sample) return callback();
   entry->second.callbacks.push_back(std::move(callback));
   if (!is_new) return;
-  sample_jobs({job}, [this, key](const Samples& samples) {
+  enqueue_jobs({job}, [this, key](const Samples& samples) {
     SharedSample& shared = shared_samples_.at(key);
     if (samples[0]) shared.sample = *samples[0];
     for (const std::function<void()>& waiting : std::exchange(shared.callbacks, {})) waiting();
@@ -49,11 +57,43 @@ void SolverSampler::share_sample(const pb::Job& job, std::function<void()> callb
 
 std::optional<SolverSample> SolverSampler::find_shared_sample(const pb::Job& job) const {
   const auto entry = shared_samples_.find(compute_cost_key(job));
-  return entry == shared_samples_.end() ? std::nullopt : entry->second.sample;
+  if (entry == shared_samples_.end() || !entry->second.sample) return std::nullopt;
+  return charge_sample(*entry->second.sample, job.step_cost_us());
 }
 
-void SolverSampler::sample_jobs(std::vector<pb::Job> jobs,
+void SolverSampler::sample_jobs(std::span<const pb::Job> jobs,
                                 std::function<void(const Samples&)> callback) {
+  std::vector<pb::Job> sampled_jobs;
+  std::map<std::string, size_t> sample_indexes;
+  std::vector<std::pair<size_t, double>> uses;  // For each job, its sample's index and its cost.
+  for (const pb::Job& job : jobs) {
+    const auto [entry, is_new] = sample_indexes.try_emplace(format_solver_key(job.problem()));
+    if (is_new || uses.size() < kMaxSeparateSampleCount) {
+      entry->second = sampled_jobs.size();
+      sampled_jobs.push_back(job);
+    }
+    uses.emplace_back(entry->second, job.step_cost_us());
+  }
+  enqueue_jobs(std::move(sampled_jobs), [this, uses = std::move(uses),
+                                         callback = std::move(callback)](const Samples& samples) {
+    Samples results;
+    for (const auto& [index, step_cost_us] : uses) {
+      Result<SolverSample>& result = results.emplace_back(samples[index]);
+      if (result) *result = charge_sample(*result, step_cost_us);
+    }
+    callback(results);
+  });
+}
+
+SolverSample SolverSampler::charge_sample(SolverSample sample, double step_cost_us) const {
+  const double charge_s = 1e-6 * step_cost_us * backend_.get_cost_scale();
+  sample.fine_step_s = std::max(sample.fine_step_s, charge_s);
+  sample.coarse_work_s = std::max(sample.coarse_work_s, charge_s);
+  return sample;
+}
+
+void SolverSampler::enqueue_jobs(std::vector<pb::Job> jobs,
+                                 std::function<void(const Samples&)> callback) {
   if (queue_.size() >= kMaxQueuedValidationCount) {
     return callback(Samples(
         jobs.size(),

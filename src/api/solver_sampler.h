@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "api/backend.h"
@@ -12,6 +13,7 @@
 namespace parareal::api {
 
 // Takes one sample at a time, so that samples neither disturb each other nor block submissions.
+// A sample is charged with its job's artificial cost, as a task on this node would be.
 class SolverSampler {
  public:
   using Samples = std::vector<Result<SolverSample>>;
@@ -19,7 +21,8 @@ class SolverSampler {
   explicit SolverSampler(Backend& backend) : backend_(backend) {}
 
   // `jobs` is not empty, and their problems are complete. `callback` gets one result for each.
-  void sample_jobs(std::vector<pb::Job> jobs, std::function<void(const Samples&)> callback);
+  // In a long batch, the later jobs with the same solvers and state size share a sample.
+  void sample_jobs(std::span<const pb::Job> jobs, std::function<void(const Samples&)> callback);
 
   // Samples `job` unless one whose steps should cost the same has recently been sampled, such as
   // another member of its ensemble. Calls `callback` once find_shared_sample knows the outcome.
@@ -38,6 +41,9 @@ class SolverSampler {
     Samples samples{};
   };
 
+  SolverSample charge_sample(SolverSample sample, double step_cost_us) const;
+  // Its samples have no artificial cost.
+  void enqueue_jobs(std::vector<pb::Job> jobs, std::function<void(const Samples&)> callback);
   void start_next_sample();
 
   Backend& backend_;

@@ -153,6 +153,7 @@ void Workload::record_run(const pb::RunStatus& run) {
     active_run.input.sample = sampler_.find_shared_sample(run.job());
   active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
+  active_run.input.queue_position = run.awaits_start() ? run.queue_position() : 0;
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
   active_run.input.recomputing_slice_count = run.recomputing_slice_count();
@@ -209,8 +210,10 @@ std::vector<ForecastInput> Workload::list_queue_inputs() const {
     const double work = std::max(group.nominal_work(), 1e-9);
     const auto get_distance = [&](const auto& entry) {
       const ForecastInput& run = entry.second.input;
-      return std::pair(
+      // The nominal work of a run with a deadline is sampled, and that of others is a guess.
+      return std::tuple(
           estimate_fine_solve_s(run, costs) == 0,
+          (run.job.deadline_at_ms() > 0) != (group.deadline_at_ms() > 0),
           std::abs(std::log(compute_nominal_work(run.job) * group.run_count() / work)));
     };
     const ForecastInput& similar =
@@ -218,6 +221,7 @@ std::vector<ForecastInput> Workload::list_queue_inputs() const {
     ForecastInput& input = inputs.emplace_back(ForecastInput{similar.job});
     set_precedence(get_precedence(group), input.job);
     input.job.clear_awaits_predecessor();
+    input.queue_position = kLastQueuePosition;
     input.copy_count = work / std::max(compute_nominal_work(similar.job), 1e-9);
     const pb::Problem& problem = similar.job.problem();
     const double step_s =

@@ -23,6 +23,7 @@ struct BackendServices {
   WorkerPool& worker_pool;
   std::function<std::vector<api::Metric>()> collect_metrics;
   std::function<void(const pb::Job&, const api::Callback<SolverSample>&)> sample_job;
+  double cost_scale;
 };
 
 class ApiBackend final : public api::Backend {
@@ -49,6 +50,7 @@ class ApiBackend final : public api::Backend {
   void read_blob(const Digest& digest, size_t maximum_size_bytes,
                  api::Callback<api::BlobContent> callback) override;
   void sample_solvers(const pb::Job& job, api::Callback<SolverSample> callback) override;
+  double get_cost_scale() const override { return services_.cost_scale; }
   CostSnapshot get_cost_snapshot() const override { return services_.host.get_cost_snapshot(); }
   NodeStatistics get_node_statistics() const override;
   std::vector<api::Metric> get_metrics() const override;

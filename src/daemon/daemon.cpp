@@ -340,8 +340,9 @@ class Daemon {
         },
         [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
           sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
-                     problem_completer_->get_command(), config_.cost_scale, job, callback);
-        }});
+                     problem_completer_->get_command(), job, callback);
+        },
+        config_.cost_scale});
     continuation_starter_.emplace(event_loop_, *backend_);
     delivery_service_.emplace(event_loop_, *backend_, logger_, config_.node);
     RETURN_IF_ERROR(delivery_service_->start(config_.stores));

@@ -168,6 +168,12 @@ void NodeHost::write_log(LogLevel level, std::string_view message) {
   services_.logger.write_log(level, message);
 }
 
+CostSnapshot NodeHost::get_cost_snapshot() const {
+  CostSnapshot costs = node_->get_cost_snapshot();
+  costs.round_trip_s = services_.transport.measure_round_trip_s().value_or(costs.round_trip_s);
+  return costs;
+}
+
 void NodeHost::send_message(const std::string& address, std::string message) {
   if (!watchdog_.is_disk_hung()) services_.transport.send_message(address, message);
 }

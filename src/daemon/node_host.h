@@ -67,7 +67,7 @@ class NodeHost final : private Environment {
   bool has_handed_over() const { return is_stopped_ || node_->has_handed_over(); }
   bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
-  CostSnapshot get_cost_snapshot() const { return node_->get_cost_snapshot(); }
+  CostSnapshot get_cost_snapshot() const;
   GangMemberStatistics get_gang_statistics() const { return gang_host_.get_statistics(); }
   const TaskTrace& get_trace() const { return trace_; }
 

@@ -35,13 +35,16 @@ Demand estimate_demand(std::span<const ForecastInput> inputs, const CostSnapshot
   for (const ForecastInput& input : inputs) run_ids.insert(input.run_id);
   Demand demand;
   // The rest of the queue can use slots only as far as its runs may start.
-  double startable_count = kMaxStartedRunCount - static_cast<double>(std::ranges::count(
-                                                     inputs, 1, &ForecastInput::copy_count));
+  const auto is_started = [](const ForecastInput& input) {
+    return input.queue_position == 0 && input.copy_count == 1;
+  };
+  double startable_count =
+      kMaxStartedRunCount - static_cast<double>(std::ranges::count_if(inputs, is_started));
   for (size_t index = 0; index < inputs.size(); ++index) {
     const pb::Job& job = inputs[index].job;
     if (job.awaits_predecessor() && run_ids.contains(job.predecessor_run_id())) continue;
     double run_count = inputs[index].copy_count;
-    if (run_count != 1) {
+    if (!is_started(inputs[index])) {
       run_count = std::clamp(startable_count, 0.0, run_count);
       startable_count -= run_count;
     }

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <limits>
 
+#include "forecast/queue_delays.h"
+#include "forecast/run_groups.h"
 #include "forecast/run_model.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/selection/method.h"
@@ -46,16 +48,17 @@ double get_start_time_s(std::span<const RunModel> models, std::optional<size_t> 
   return predecessor.has_work() ? kInfinity : predecessor.get_finish_time_s();
 }
 
+// Advances the models at `indexes` until they have no work.
 void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> models,
-                 int slot_count) {
-  std::vector<std::optional<size_t>> predecessor_indexes;
-  for (const ForecastInput& input : inputs)
-    predecessor_indexes.push_back(find_predecessor_index(inputs, input));
+                 std::span<const size_t> indexes, int slot_count) {
+  std::vector<std::optional<size_t>> predecessor_indexes(inputs.size());
+  for (const size_t index : indexes)
+    predecessor_indexes[index] = find_predecessor_index(inputs, inputs[index]);
   double time_s = 0;
   while (true) {
     std::vector<RunModel*> runs;
     double interval_s = kInfinity;
-    for (size_t index = 0; index < models.size(); ++index) {
+    for (const size_t index : indexes) {
       if (!models[index].has_work()) continue;
       const double delay_s = get_start_time_s(models, predecessor_indexes[index]) - time_s;
       if (delay_s > 0) {
@@ -75,6 +78,30 @@ void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> mode
     for (RunModel* run : runs) run->advance(time_s, interval_s);
     time_s += interval_s;
   }
+}
+
+std::vector<double> compute_finish_times_s(std::span<const ForecastInput> inputs,
+                                           std::span<RunModel> models, int slot_count,
+                                           int64_t now_ms) {
+  std::vector<RunSize> sizes;
+  for (const RunModel& model : models) sizes.push_back(model.estimate_size(slot_count));
+  const std::vector<size_t> group_indexes = group_similar_runs(inputs, sizes, now_ms);
+  std::vector<size_t> modeled_indexes;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const size_t group_index = group_indexes[index];
+    if (group_index == index) {
+      modeled_indexes.push_back(index);
+      continue;
+    }
+    const double work_s = std::max(inputs[index].copy_count, 1.0) * sizes[index].work_s;
+    RunModel& group = models[group_index];
+    group.set_copy_count(group.get_copy_count() + work_s / sizes[group_index].work_s);
+  }
+  finish_runs(inputs, models, modeled_indexes, slot_count);
+  std::vector<double> times_s = compute_earliest_ends_s(inputs, sizes, slot_count, now_ms);
+  for (size_t index = 0; index < inputs.size(); ++index)
+    times_s[index] = std::max(times_s[index], models[group_indexes[index]].get_finish_time_s());
+  return times_s;
 }
 
 // From the step time of `input` or of its nearest predecessor that has one; otherwise 0.
@@ -152,9 +179,10 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                                           estimate_saved_bytes(problem) /
                                           (storage_node_count * costs.transfer_bytes_per_s);
   }
-  finish_runs(inputs, models, std::max(solve_slot_count, 1));
+  const std::vector<double> times_s =
+      compute_finish_times_s(inputs, models, std::max(solve_slot_count, 1), costs.wall_time_ms);
   for (size_t index = 0; index < models.size(); ++index)
-    forecasts[index].remaining_s = models[index].get_finish_time_s();
+    forecasts[index].remaining_s = times_s[index];
   apply_storage_bandwidth(forecasts);
   return forecasts;
 }

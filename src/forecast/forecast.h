@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,8 @@
 #include "protocol/slots/cost_snapshot.h"
 
 namespace parareal {
+
+inline constexpr int kLastQueuePosition = std::numeric_limits<int>::max();
 
 struct ForecastInput {
   pb::Job job;  // Its problem is complete.
@@ -22,6 +25,7 @@ struct ForecastInput {
   std::optional<SolverSample> sample{};
   int recomputing_slice_count = 0;  // As in pb::RunStatus.
   double copy_count = 1;            // It stands for so many equal runs. Positive.
+  int queue_position = 0;  // 0 once it has started. Equal positions are in the inputs' order.
 };
 
 struct RunForecast {
@@ -38,7 +42,8 @@ struct RunForecast {
 // `inputs` are all unfinished runs, and the result has their order. A continuation of one of them
 // starts when that one ends, and has its step time unless sampled. `solve_slot_count` is the total
 // of the live, active nodes; a count below 1 is treated as 1. Unless `storage_node_count` is 0, no
-// run ends before so many nodes can have received its saved states. Takes O(inputs.size()^2) time.
+// run ends before so many nodes can have received its saved states.
+// Beyond a few hundred inputs, similar ones share a finish time.
 std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                                           int solve_slot_count, const CostSnapshot& costs,
                                           int storage_node_count = 0);

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "common/limits.h"
 #include "forecast/demand.h"
 
 namespace parareal {
@@ -198,6 +199,75 @@ TEST(ForecastTest, AcceptedSlicesCorrectTheWorkRatioAndShortenTheRunToZero) {
   EXPECT_NEAR(predict_makespan_s({input}, 4) / kSerialS, 0.5, 0.02);
   input.accepted_count = kSliceCount;
   EXPECT_EQ(predict_makespan_s({input}, 4), 0);
+}
+
+std::vector<ForecastInput> make_queued_runs(int run_count) {
+  ForecastInput input = make_sequential_run();
+  input.queue_position = kLastQueuePosition;
+  return std::vector(run_count, input);
+}
+
+TEST(ForecastTest, ThousandsOfUnevenRunsEndAtTheirFloor) {
+  std::vector<ForecastInput> inputs = make_queued_runs(20'000);
+  std::mt19937 generator(1);
+  double work_s = 0;
+  for (ForecastInput& input : inputs) {
+    const double step_s = std::lognormal_distribution(0.0, 0.7)(generator);
+    input.sample = {step_s, step_s};
+    input.job.set_owner(std::to_string(generator() % 300));
+    work_s += step_s * 200000;
+  }
+  EXPECT_NEAR(predict_makespan_s(inputs, 60) / (work_s / 60), 1.015, 0.015);
+}
+
+TEST(ForecastTest, GroupedRunsEndInTheOrderOfTheirDeadlines) {
+  std::vector<ForecastInput> inputs = make_queued_runs(5000);
+  const auto get_floor_s = [](int index) { return (index + 1) * kSerialS / 10; };
+  for (int index = 0; index < std::ssize(inputs); ++index)
+    inputs[index].job.set_deadline_at_ms(std::llround(1e3 * (2 * get_floor_s(index) + kSerialS)));
+  const std::vector<RunForecast> runs = compute_forecast(inputs, 10, {});
+  for (const int index : {1000, 2500, 4999})
+    EXPECT_NEAR(runs[index].remaining_s / get_floor_s(index), 1, 0.05) << index;
+}
+
+TEST(ForecastTest, OnlyStartedRunsUseSlots) {
+  std::vector<ForecastInput> inputs = make_queued_runs(4 * kMaxStartedRunCount);
+  EXPECT_NEAR(predict_makespan_s(inputs, 4000) / kSerialS, 4, 0.04);
+  inputs.back().job.set_priority(pb::PRIORITY_URGENT);
+  EXPECT_NEAR(compute_forecast(inputs, 4000, {}).back().remaining_s / kSerialS, 1, 0.01);
+  inputs[0].copy_count = 4 * kMaxStartedRunCount;
+  EXPECT_NEAR(predict_makespan_s({inputs[0]}, 4000) / kSerialS, 4, 0.04);
+}
+
+TEST(ForecastTest, LongRunWaitsInTheQueueUnlessItHasADeadline) {
+  std::vector<ForecastInput> inputs = make_queued_runs(1000);
+  inputs.back().sample = {50, 50};
+  EXPECT_NEAR(predict_makespan_s(inputs, 10) / kSerialS, 196, 3);
+  for (ForecastInput& input : inputs) input.job.set_deadline_at_ms(std::llround(130e3 * kSerialS));
+  EXPECT_NEAR(predict_makespan_s(inputs, 10) / kSerialS, 110, 2);
+}
+
+TEST(ForecastTest, MemoryLimitsTheSolvesOfANode) {
+  std::vector inputs(24, make_sequential_run());
+  for (ForecastInput& input : inputs) input.job.mutable_problem()->set_model_memory_bytes(9e9);
+  CostSnapshot costs;
+  costs.node_counts[{.slot_count = 12, .memory_bytes = 80'000'000'000}] = 2;
+  EXPECT_NEAR(predict_makespan_s(inputs, 24, costs) / kSerialS, 1.5, 0.02);
+  EXPECT_NEAR(predict_makespan_s({inputs[0]}, 24, costs) / kSerialS, 1, 0.01);
+}
+
+TEST(ForecastTest, RoundTripSlowsOnlyAGangThatSpansNodes) {
+  const ForecastInput input = make_sequential_run(256);
+  const auto predict_delay_s = [&](NodeSize size, int node_count) {
+    CostSnapshot costs;
+    costs.node_counts[size] = node_count;
+    costs.round_trip_s = 0;
+    const double duration_s = predict_makespan_s({input}, 8, costs);
+    costs.round_trip_s = 0.01;
+    return predict_makespan_s({input}, 8, costs) - duration_s;
+  };
+  EXPECT_EQ(predict_delay_s({.slot_count = 8}, 1), 0);
+  EXPECT_NEAR(predict_delay_s({.slot_count = 1}, 8), 200000 * 0.01 * 7 / 8, 1);
 }
 
 TEST(ForecastTest, RandomNightsEndBetweenTheirFloorAndTheirTimeOnOneSlot) {

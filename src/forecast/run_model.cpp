@@ -7,6 +7,7 @@
 
 #include "protocol/core/task_properties.h"
 #include "protocol/gangs/demand_estimate.h"
+#include "protocol/placement/placement.h"
 #include "protocol/slots/run_demands.h"
 #include "protocol/slots/slot_ledger.h"
 #include "scheme/selection/method.h"
@@ -23,8 +24,6 @@ constexpr double kDrainSolveCount = 1;
 constexpr double kContentionSolveCount = 1;
 // Of a gang's computation: its waits for the slowest member and between tasks.
 constexpr double kGangWaitShare = 0.06;
-// What an exchange between hosts adds. See journal/deadlines.md for these constants.
-constexpr double kNetworkTimePerStepS = 2.2e-3;
 // Of the slot time of wide solves on a full cluster: the slots into which no waiting solve fits.
 constexpr double kFragmentationShare = 0.08;
 constexpr double kFullShare = 0.99;
@@ -58,6 +57,32 @@ double compute_task_work_factor(const ForecastInput& input) {
          std::max(scheme.predicted_work_ratio() - scheme.predicted_chain_ratio(), 1.0);
 }
 
+// Of the node of an average slot.
+double compute_slots_per_node(const CostSnapshot& costs) {
+  double slot_count = 0;
+  double squared_count = 0;
+  for (const auto& [size, node_count] : costs.node_counts) {
+    slot_count += 1.0 * node_count * size.slot_count;
+    squared_count += 1.0 * node_count * size.slot_count * size.slot_count;
+  }
+  return std::max(squared_count / std::max(slot_count, 1.0), 1.0);
+}
+
+// How many times more plain solves would run at once if the nodes' memory were unlimited.
+double compute_memory_factor(const pb::Problem& problem, const CostSnapshot& costs) {
+  const int64_t required_bytes = get_required_memory_bytes(problem);
+  double slot_limited_count = 0;
+  double solve_count = 0;
+  for (const auto& [size, node_count] : costs.node_counts) {
+    const int64_t count = size.slot_count / std::max(problem.slots_per_solve(), 1);
+    const bool is_limited = size.memory_bytes > 0 && required_bytes > 0;
+    slot_limited_count += static_cast<double>(node_count * count);
+    solve_count += static_cast<double>(
+        node_count * (is_limited ? std::min(count, size.memory_bytes / required_bytes) : count));
+  }
+  return solve_count > 0 ? slot_limited_count / solve_count : 1;
+}
+
 double compute_time_s(double slot_time_s, double slot_count) {
   return slot_time_s > 0 && slot_count > 0 ? slot_time_s / slot_count
                                            : std::numeric_limits<double>::infinity();
@@ -70,8 +95,8 @@ double estimate_fine_solve_s(const ForecastInput& input, const CostSnapshot& cos
   if (demand && demand->fine_solve_us() > 0)
     return 1e-6 * demand->fine_solve_us() * costs.mean_solve_time_ratio;
   const pb::Problem& problem = input.job.problem();
-  return input.sample ? input.sample->fine_step_s * problem.step_count() / problem.slice_count()
-                      : 0;
+  const double step_s = input.sample ? input.sample->fine_step_s : input.job.sampled_step_s();
+  return step_s > 0 ? step_s * problem.step_count() / problem.slice_count() : 0;
 }
 
 double estimate_remaining_work_ratio(const ForecastInput& input) {
@@ -85,7 +110,8 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
       fine_step_s_(fine_solve_s * input.job.problem().slice_count() /
                    input.job.problem().step_count()),
       copy_count_(input.copy_count),
-      slots_per_host_(costs.slots_per_host),
+      slots_per_node_(compute_slots_per_node(costs)),
+      round_trip_s_(costs.round_trip_s),
       unsplit_chain_cost_s_(fine_solve_s) {
   const pb::Problem& problem = input.job.problem();
   const pb::SchemeParameters& scheme = problem.scheme();
@@ -141,6 +167,8 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
                  estimate_useful_gang_size(split_count, fine_step_s_, is_chain_coarse_));
   }
   requests_.is_chain_unsplit = split_count == 1;
+  // The members of a gang hold only their tiles.
+  if (split_count == 1) memory_factor_ = compute_memory_factor(problem, costs);
 
   const double transfer_s =
       estimate_transfer_time_s(problem.state_size_bytes(), costs.transfer_bytes_per_s);
@@ -175,11 +203,12 @@ RunRequests RunModel::make_requests(double time_s) const {
   } else if (segment_gang_count_ > 0) {
     requests.segments = {std::exchange(requests.tasks, {})};
   }
+  const double scale = copy_count_ * memory_factor_;
   const auto scale_request = [&](SlotRequest& request) {
-    request.work *= copy_count_;
-    request.max_count = static_cast<int>(std::min(std::ceil(request.max_count * copy_count_), 1e9));
+    request.work *= scale;
+    request.max_count = static_cast<int>(std::min(std::ceil(request.max_count * scale), 1e9));
   };
-  if (copy_count_ == 1) return requests;
+  if (scale == 1) return requests;
   scale_request(requests.chain);
   scale_request(requests.tasks);
   std::ranges::for_each(requests.segments, scale_request);
@@ -188,7 +217,24 @@ RunRequests RunModel::make_requests(double time_s) const {
 
 void RunModel::set_share(const SlotShare& share) {
   share_ = share;
-  share_.scale_counts(1 / copy_count_);
+  share_.scale_counts(1 / (copy_count_ * memory_factor_));
+  // make_requests has rounded the limits up. Less than one copy stands for a shorter run.
+  const double width = requests_.slots_per_solve / std::min(copy_count_, 1.0);
+  share_.chain_slot_count = std::min(share_.chain_slot_count, width * requests_.chain.max_count);
+  share_.task_slot_count = std::min(share_.task_slot_count, width * requests_.tasks.max_count);
+}
+
+RunSize RunModel::estimate_size(int slot_count) const {
+  if (!has_work()) return {};
+  RunModel copy = *this;
+  copy.copy_count_ = std::min(copy_count_, 1.0);
+  const RunRequests requests = copy.make_requests();
+  copy.set_share(compute_slot_shares({&requests, 1}, slot_count)[0]);
+  RunSize size{.work_s = 1e-6 * compute_work_times_us({&requests, 1})[0]};
+  for (const double time_s : {copy.get_chain_time_s(), copy.get_task_time_s()}) {
+    if (std::isfinite(time_s)) size.min_time_s = std::max(size.min_time_s, time_s);
+  }
+  return size;
 }
 
 double RunModel::get_time_to_next_event_s() const {
@@ -212,7 +258,7 @@ void RunModel::advance(double start_time_s, double interval_s) {
 
 double RunModel::estimate_efficiency(double gang_size, bool is_coarse) const {
   const double size = std::max(gang_size, 1.0);
-  const double network_s = size > slots_per_host_ ? kNetworkTimePerStepS : 0;
+  const double network_s = size > slots_per_node_ ? round_trip_s_ : 0;
   return 1 / (1 / estimate_gang_efficiency(size, fine_step_s_, is_coarse) +
               kGangWaitShare * (1 - 1 / size) + (size - 1) * network_s / fine_step_s_);
 }

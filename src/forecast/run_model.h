@@ -12,6 +12,12 @@ double estimate_fine_solve_s(const ForecastInput& input, const CostSnapshot& cos
 // W of the unaccepted slices: the scheme's prediction, corrected by the accepted ones.
 double estimate_remaining_work_ratio(const ForecastInput& input);
 
+// Of one of the runs for which a model stands.
+struct RunSize {
+  double work_s = 0;      // On one slot.
+  double min_time_s = 0;  // Alone on the cluster.
+};
+
 class RunModel {
  public:
   // `fine_solve_s` is positive.
@@ -21,6 +27,10 @@ class RunModel {
   // For compute_slot_shares. Its work includes the slot time that is lost at the present share.
   RunRequests make_requests(double time_s = 0) const;
   void set_share(const SlotShare& share);
+  // Requires that the model has no share yet.
+  RunSize estimate_size(int slot_count) const;
+  double get_copy_count() const { return copy_count_; }
+  void set_copy_count(double count) { copy_count_ = count; }
   // Until the chain or the ordinary tasks end at the present share; infinite without a share.
   double get_time_to_next_event_s() const;
   // Works at the present share from `start_time_s` on.
@@ -42,7 +52,9 @@ class RunModel {
   double fine_solve_s_;
   double fine_step_s_;
   double copy_count_;
-  double slots_per_host_;
+  double slots_per_node_;
+  double round_trip_s_;
+  double memory_factor_ = 1;  // Multiplies the slots that a solve keeps from other runs.
   bool is_chain_coarse_ = false;
   int segment_gang_count_ = 0;  // 0 if the solves beside the chain are plain tasks.
   // In fine solves.

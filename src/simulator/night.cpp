@@ -97,10 +97,21 @@ class Night {
     std::vector<ForecastInput> inputs;
     for (const pb::Job& job : jobs) {
       const double step_s = 1e-6 * job.step_cost_us();
-      inputs.push_back({.job = job, .sample = SolverSample{step_s, step_s}});
+      inputs.push_back({.job = job,
+                        .sample = SolverSample{step_s, step_s},
+                        .queue_position = kLastQueuePosition});
     }
     const int slot_count = std::max(fleet_.count_live_slots(), 1);
-    return compute_forecast(inputs, slot_count, cluster_.get_nodes().front().get_cost_snapshot());
+    return compute_forecast(inputs, slot_count, measure_costs(cluster_.get_nodes().front()));
+  }
+
+  // As the daemon does. A simulated exchange includes what tunnels add to a real round trip.
+  CostSnapshot measure_costs(const SimulatedNode& node) const {
+    constexpr double kLocalExchangeMs = 1;
+    CostSnapshot costs = node.get_cost_snapshot();
+    costs.round_trip_s =
+        1e-3 * std::max(options_.exchange_ms - kLocalExchangeMs + options_.latency_ms, 0.0);
+    return costs;
   }
 
   // The runs of each quarter but the last are due when they and the earlier ones are planned to
@@ -113,8 +124,9 @@ class Night {
           std::span(jobs_).first(std::min((group_index + 1) * group_size, jobs_.size()));
       const double time_s = (1 + options_.deadline_slack) * get_makespan_s(plan_jobs(jobs));
       for (pb::Job& job : jobs) {
-        if (job.deadline_at_ms() == 0)
-          job.set_deadline_at_ms(get_wall_time_ms() + std::llround(1e3 * time_s));
+        if (job.deadline_at_ms() > 0) continue;
+        job.set_deadline_at_ms(get_wall_time_ms() + std::llround(1e3 * time_s));
+        job.set_sampled_step_s(1e-6 * job.step_cost_us());
       }
     }
   }
@@ -267,7 +279,7 @@ class Night {
     const auto node = std::ranges::find_if(cluster_.get_nodes(), &SimulatedNode::is_running);
     if (inputs.empty() || node == cluster_.get_nodes().end()) return std::nan("");
     const std::vector<RunForecast> runs =
-        compute_forecast(inputs, fleet_.count_live_slots(), node->get_cost_snapshot());
+        compute_forecast(inputs, fleet_.count_live_slots(), measure_costs(*node));
     if (!std::ranges::all_of(runs, &RunForecast::is_measured)) return std::nan("");
     return get_elapsed_s() + get_makespan_s(runs);
   }

@@ -6,6 +6,8 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <vector>
 
+#include "transport/round_trip.h"
+
 namespace parareal {
 namespace {
 
@@ -44,6 +46,19 @@ void MessageLinks::send_message(const std::string& address, std::string_view mes
 void MessageLinks::add_connection(const std::string& address, std::shared_ptr<TlsStream> stream) {
   links_[address].stream = stream;
   asio::co_spawn(executor_, read_frames(address, std::move(stream)), propagate_exception);
+}
+
+std::optional<double> MessageLinks::measure_round_trip_s() const {
+  constexpr size_t kMaxMeasuredLinkCount = 32;
+  std::vector<double> times_s;
+  for (const auto& [address, link] : links_) {
+    if (!has_usable_stream(link) || times_s.size() == kMaxMeasuredLinkCount) continue;
+    if (const auto time_s = read_min_round_trip_s(link.stream->get_socket().native_handle()))
+      times_s.push_back(*time_s);
+  }
+  if (times_s.empty()) return std::nullopt;
+  std::ranges::sort(times_s);
+  return times_s[(times_s.size() - 1) / 2];
 }
 
 bool MessageLinks::has_usable_stream(const Link& link) const {

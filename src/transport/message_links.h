@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "transport/connection.h"
@@ -18,6 +19,8 @@ class MessageLinks {
   // Reads messages from `stream`, and sends on it from now on: the newest connection is the one
   // that survived a restart of the peer.
   void add_connection(const std::string& address, std::shared_ptr<TlsStream> stream);
+  // As in Transport.
+  std::optional<double> measure_round_trip_s() const;
 
  private:
   struct Link {

@@ -4,6 +4,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <future>
 #include <thread>
 
 #include "storage/test_support.h"
@@ -81,6 +82,12 @@ class TestPeer : public TestStore {
   }
   void send_blob(const std::string& address, const BlobHandle& blob) {
     boost::asio::post(event_thread.loop, [=, this] { transport_->send_blob(address, blob); });
+  }
+  std::optional<double> measure_round_trip_s() {
+    std::packaged_task task([this] { return transport_->measure_round_trip_s(); });
+    auto result = task.get_future();
+    boost::asio::post(event_thread.loop, [task = std::move(task)]() mutable { task(); });
+    return result.get();
   }
 
   Recorder<std::string> messages;

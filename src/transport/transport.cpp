@@ -34,6 +34,10 @@ class TlsTransport final : public Transport {
 
   uint16_t get_port() const override { return acceptor_.local_endpoint().port(); }
 
+  std::optional<double> measure_round_trip_s() const override {
+    return message_links_.measure_round_trip_s();
+  }
+
   void send_message(const std::string& address, std::string_view message) override {
     message_links_.send_message(address, message);
   }

@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,8 @@ class Transport {
   virtual ~Transport() = default;
 
   virtual uint16_t get_port() const = 0;
+  // The median over the message connections of each one's shortest round trip.
+  virtual std::optional<double> measure_round_trip_s() const = 0;
   // All three may fail silently.
   virtual void send_message(const std::string& address, std::string_view message) = 0;
   virtual void send_bulk_probe(const std::string& address, std::string message) = 0;

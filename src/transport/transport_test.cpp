@@ -75,6 +75,13 @@ TEST_F(TransportTest, MessagesArriveUnaltered) {
   EXPECT_TRUE(receiver_->messages.get_values() == messages);
 }
 
+TEST_F(TransportTest, RoundTripIsMeasuredOnceAMessageHasBeenSent) {
+  EXPECT_FALSE(sender_->measure_round_trip_s());
+  ASSERT_TRUE(deliver_message("message"));
+  EXPECT_THAT(sender_->measure_round_trip_s(),
+              testing::Optional(testing::AllOf(testing::Gt(0), testing::Lt(1))));
+}
+
 TEST_F(TransportTest, HostNameIsResolved) {
   sender_->send_message(format_address({"localhost", port_}), "message");
   EXPECT_TRUE(wait_for_messages(1));

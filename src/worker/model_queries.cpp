@@ -127,21 +127,20 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
 }  // namespace
 
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store, WorkerPool& pool,
-                const WorkerCommand& command, double cost_scale, const pb::Job& job,
+                const WorkerCommand& command, const pb::Job& job,
                 const std::function<void(Result<SolverSample>)>& callback) {
   const Result<std::vector<BlobHandle>> inputs = find_inputs(store, job.problem());
   if (!inputs) return asio::post(executor, std::bind_front(callback, inputs.error()));
   pb::WorkerRequest request;
   request.mutable_sample_solvers();
-  const double charge_s = job.step_cost_us() * 1e-6 * cost_scale;
   // The handler's copy of `inputs` keeps their files.
   query_worker(
       executor, command, {make_creation_request(store, job.problem(), *inputs), request},
       kSampleTimeout,
-      [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
+      [inputs, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
         if (!response) return callback(response.error());
-        callback(SolverSample{std::max(response->fine_step_s(), charge_s),
-                              std::max(response->coarse_work_s(), charge_s), response->launch_s()});
+        callback(
+            SolverSample{response->fine_step_s(), response->coarse_work_s(), response->launch_s()});
       },
       &pool);
 }

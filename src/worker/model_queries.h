@@ -15,11 +15,11 @@
 
 namespace parareal {
 
-// Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
-// with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.
+// Times the solvers of `job`, whose problem is complete, without its artificial cost.
+// `callback` runs later, on `executor`.
 void sample_job(const boost::asio::any_io_executor& executor, const BlobStore& store,
-                WorkerPool& pool, const WorkerCommand& command, double cost_scale,
-                const pb::Job& job, const std::function<void(Result<SolverSample>)>& callback);
+                WorkerPool& pool, const WorkerCommand& command, const pb::Job& job,
+                const std::function<void(Result<SolverSample>)>& callback);
 
 // Applies complete_problem to submitted problems, few at a time. Use it on `executor` only.
 class ProblemCompleter {

@@ -72,6 +72,28 @@ def test_python_update_takes_the_forms_of_a_job_file(cluster: Cluster) -> None:
         run.update(deadline="soon")
 
 
+def test_python_submits_and_reports_deadlines(cluster: Cluster) -> None:
+    client = parareal.Client(cluster.config_path)
+    now = datetime.now(UTC).replace(microsecond=0)
+    deadline = now + timedelta(hours=3)
+    for value in (deadline, deadline.timetz(), deadline.isoformat()):
+        status = client.submit_job(make_job(0.1, 1, deadline=value)).wait_until_complete()
+        assert status.deadline == deadline
+        assert status.is_deadline_accepted
+        assert status.finished_at is not None
+        assert status.slack_s == pytest.approx((deadline - status.finished_at).total_seconds())
+
+    with pytest.warns(parareal.SubmissionWarning, match="is infeasible"):
+        run = client.submit_job(make_job(10 * HOUR_S, deadline=timedelta(hours=5)))
+    status = run.get_status()
+    assert status.is_deadline_accepted is False
+    assert status.slack_s is not None
+    assert status.slack_s < -4 * HOUR_S
+    assert not client.get_demand(deadline=now).meets_deadline
+    assert run.update(deadline=timedelta(hours=100)).is_deadline_accepted
+    assert client.get_demand(deadline=now + timedelta(hours=100)).meets_deadline
+
+
 def test_invalid_deadline_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     path = write_job(tmp_path / "job.toml", deadline="soon")
     assert "deadline=soon is invalid" in cluster.run("submit", path, exit_code=2).stderr

@@ -20,6 +20,15 @@ def test_plan_samples_jobs_with_and_without_artificial_cost(cluster, make_job):
     assert 400 / len(cluster.nodes) <= charged["idle_duration_s"] < 400
 
 
+def test_plan_takes_more_jobs_than_may_start(start_cluster, make_job):
+    cluster = start_cluster(2)
+    job = JOB | {"splitting": False, "slices": 4, "model": {"grid": [6, 4, 1]}, "cost": COST}
+    ensemble = {"values": {"model": {"seed": list(range(300))}}}
+    plan = cluster.read_json("plan", make_job(**job, ensemble=ensemble))
+    assert len(plan["jobs"]) == 300
+    assert plan["duration_s"] == pytest.approx(300 * 400 / plan["solve_slots"], rel=0.02)
+
+
 def test_status_shows_the_gang_and_its_wasted_slot_time(cluster, make_job):
     run_id = cluster.submit(make_job(**JOB, cost=COST))
 

@@ -32,6 +32,8 @@ pb::Problem extract_requirements(const pb::Problem& problem) {
 
 double compute_nominal_work(const pb::Job& job) {
   const pb::Problem& problem = job.problem();
+  if (job.sampled_step_s() > 0)
+    return 1e6 * job.sampled_step_s() * static_cast<double>(problem.step_count());
   return static_cast<double>(problem.step_count()) *
          std::max(job.step_cost_us(),
                   kStepTimeUsPerStateByte * static_cast<double>(problem.state_size_bytes()));

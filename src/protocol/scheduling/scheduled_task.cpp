@@ -27,25 +27,6 @@ double estimate_later_sweep_count(const pb::SchemeParameters& scheme, int earlie
   return std::abs(predicted_count - 1 - earlier_solve_count);
 }
 
-// In fine solves: the rest of the task's segment, that segment's later sweeps, and the chain.
-double estimate_critical_work(const ScheduledTask& task) {
-  // A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine
-  // one. The former therefore counts this fraction of the run more (journal/scheduling.md).
-  constexpr double kNonFineOffset = 0.05;
-  const pb::Problem& problem = task.job->problem();
-  const int slice_index = task.task.slice_index();
-  const Segment segment = get_segment(problem, slice_index);
-  // Most segments of the secant method have no coarse solve on the chain.
-  const double chain_ratio = problem.scheme().has_secant()
-                                 ? problem.scheme().predicted_chain_ratio()
-                                 : task.get_chain_cost_ratio();
-  return (task.task.kind() == pb::TASK_KIND_FINE ? 0 : kNonFineOffset * problem.slice_count()) +
-         (segment.end_index - slice_index - 1) +
-         (segment.end_index - segment.begin_index - 1) *
-             estimate_later_sweep_count(problem.scheme(), task.earlier_solve_count) +
-         (problem.slice_count() - segment.end_index + 1) * chain_ratio;
-}
-
 }  // namespace
 
 // Only an urgent run may preempt solves on every node (journal/scheduling.md).
@@ -92,11 +73,29 @@ TaskDeadline ScheduledTask::get_deadline(const Runtime& runtime, double solve_ti
   return {runtime, *run, limit_estimate(get_cost_ratio() * solve_us)};
 }
 
+double ScheduledTask::estimate_critical_work() const {
+  // A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine
+  // one. The former therefore counts this fraction of the run more (journal/scheduling.md).
+  constexpr double kNonFineOffset = 0.05;
+  const pb::Problem& problem = job->problem();
+  const int slice_index = task.slice_index();
+  const Segment segment = get_segment(problem, slice_index);
+  // Most segments of the secant method have no coarse solve on the chain.
+  const double chain_ratio = problem.scheme().has_secant()
+                                 ? problem.scheme().predicted_chain_ratio()
+                                 : get_chain_cost_ratio();
+  return (task.kind() == pb::TASK_KIND_FINE ? 0 : kNonFineOffset * problem.slice_count()) +
+         (segment.end_index - slice_index - 1) +
+         (segment.end_index - segment.begin_index - 1) *
+             estimate_later_sweep_count(problem.scheme(), earlier_solve_count) +
+         (problem.slice_count() - segment.end_index + 1) * chain_ratio;
+}
+
 double ScheduledTask::estimate_remaining_chain_us() const {
   // A run without a timing goes first, so that it gets one.
   constexpr double kUnmeasuredSolveUs = 1e10;
   const double solve_us = run->estimate_fine_solve_us();
-  return estimate_critical_work(*this) * (solve_us > 0 ? solve_us : kUnmeasuredSolveUs);
+  return estimate_critical_work() * (solve_us > 0 ? solve_us : kUnmeasuredSolveUs);
 }
 
 }  // namespace parareal

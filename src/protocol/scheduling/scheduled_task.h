@@ -99,6 +99,8 @@ struct ScheduledTask {
   // On a fast node. 0 if the run has no timing yet.
   Duration estimate_time() const;
   TaskDeadline get_deadline(const Runtime& runtime, double solve_time_ratio) const;
+  // In fine solves: the rest of the task's segment, that segment's later sweeps, and the chain.
+  double estimate_critical_work() const;
   // The time of the solves that must run in sequence from this task's start to the run's end.
   double estimate_remaining_chain_us() const;
 

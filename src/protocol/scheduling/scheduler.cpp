@@ -15,8 +15,11 @@ using State = ScheduledTask::State;
 // Of a queued solve, per fine solve of waiting. One that is older by half a solve is worth
 // stealing.
 constexpr double kPriorityGainPerSolve = 0.2;
-// Of the time until its deadline, a run without a timing is assumed to have this share to spare.
+// Of the time until its deadline, a run without a timing or a sample is assumed to have this share
+// to spare.
 constexpr double kUntimedWaitShare = 0.05;
+// A chain with a deadline starts as if it were this much longer, since each of its solves may wait.
+constexpr double kChainTimeMargin = 1.1;
 // A resident run leaves its slots to one whose remaining time is this many times longer.
 constexpr double kResidencyMargin = 1.1;
 // The queue delay on a node whose slots all belong to gangs.
@@ -185,16 +188,19 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
 void Scheduler::apply_deadline(const ScheduledTask& task, PriorityKey& key) const {
   const auto now_ms = static_cast<double>(context_.runtime.get_environment().get_wall_time_ms());
   const auto deadline_ms = static_cast<double>(task.run->get_precedence().deadline_at_ms);
-  // A run without a timing may have little time to spare.
-  if (task.run->estimate_fine_solve_us() == 0) {
+  const double timed_us = task.run->estimate_fine_solve_us();
+  const double solve_ms = timed_us > 0
+                              ? 1e-3 * timed_us
+                              : 1e3 * task.job->sampled_step_s() * task.run->get_steps_per_slice();
+  if (!(solve_ms > 0) || !std::isfinite(solve_ms)) {
     key.latest_start_ms =
         std::min(deadline_ms, now_ms + kUntimedWaitShare * (deadline_ms - now_ms));
     return;
   }
   const double chain_ms =
-      has_split_chain(*task.job) ? 0 : 1e-3 * task.estimate_remaining_chain_us();
+      has_split_chain(*task.job) ? 0 : kChainTimeMargin * task.estimate_critical_work() * solve_ms;
   key.latest_start_ms = std::max(deadline_ms - chain_ms, 1.0);
-  const double time_ms = 1e-3 * get_solve_time_ratio() * task.estimate_time().count();
+  const double time_ms = get_solve_time_ratio() * task.get_cost_ratio() * solve_ms;
   if (task.is_unclaimed()) key.latest_start_ms -= time_ms;
   key.yield_limit_ms = std::min(now_ms + 2 * time_ms, key.latest_start_ms - 2 * time_ms);
 }

@@ -39,22 +39,6 @@ bool is_valid_demand(const pb::SlotDemand& demand) {
                              is_index);
 }
 
-double compute_slots_per_host(const Membership& membership) {
-  std::map<std::string_view, double> counts_by_host;
-  for (const pb::Member* member : membership.get_nodes()) {
-    const std::string_view address = member->process().address();
-    if (membership.is_eligible(member->name()))
-      counts_by_host[address.substr(0, address.rfind(':'))] += member->process().solve_slot_count();
-  }
-  double slot_count = 0;
-  double squared_count = 0;
-  for (const auto& [host, count] : counts_by_host) {
-    slot_count += count;
-    squared_count += count * count;
-  }
-  return std::max(squared_count / std::max(slot_count, 1.0), 1.0);
-}
-
 auto get_order(const pb::SlotDemand& demand) {
   return std::tuple(demand.epoch(), -demand.claim_slice_index(),
                     std::string_view(demand.leader_name()), demand.sequence());
@@ -318,15 +302,16 @@ CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
     }
   }
   snapshot.transfer_bytes_per_s = context_.transfer_rate.get_bytes_per_s();
-  snapshot.slots_per_host = compute_slots_per_host(context_.membership);
   double slot_count = 0;
   double total_speed = 0;
   for (const pb::Member* member : context_.membership.get_nodes()) {
+    const NodeSize size{member->process().solve_slot_count(), member->process().memory_bytes()};
+    if (!context_.membership.is_eligible(member->name()) || size.slot_count <= 0) continue;
+    ++snapshot.node_counts[size];
     const double ratio = loads.get_sample(*member).solve_time_ratio();
-    if (!context_.membership.is_eligible(member->name()) || !std::isfinite(ratio) || ratio < 1)
-      continue;
-    slot_count += member->process().solve_slot_count();
-    total_speed += member->process().solve_slot_count() / ratio;
+    if (!std::isfinite(ratio) || ratio < 1) continue;
+    slot_count += size.slot_count;
+    total_speed += size.slot_count / ratio;
   }
   if (total_speed > 0) snapshot.mean_solve_time_ratio = slot_count / total_speed;
   return snapshot;

@@ -47,13 +47,38 @@ TEST_F(NightTest, DeadlinesWith15PercentOfSlackAreMetAlthoughANodeDies) {
   options_.run_count = 4;
   options_.step_count = 12500;
   options_.slice_count = 32;
-  options_.heartbeat_interval_s = 2;
-  options_.event_time_s = 400;
   options_.killed_share = 0.04;
   options_.deadline_slack = 0.15;
+  // The first run ends after about 350 s.
+  for (const auto& [heartbeat_interval_s, event_time_s] : {std::pair(2, 400), {1, 100}}) {
+    options_.heartbeat_interval_s = heartbeat_interval_s;
+    options_.event_time_s = event_time_s;
+    const NightResult night = *run_night(options_);
+    for (const NightRun& run : std::span(night.runs).first(3))
+      EXPECT_LT(run.duration_s, run.deadline_s) << run.name << ", event_time_s=" << event_time_s;
+  }
+}
+
+// The runs with later deadlines leave the queue while those with earlier ones are unfinished.
+TEST_F(NightTest, ShortRunsMeetTheTightestDeadlinesThatAreAccepted) {
+  options_.node_count = 4;
+  options_.slot_counts = {2};
+  options_.run_count = 96;
+  options_.case_name = "DN";
+  options_.grid = {8, 8, 4};
+  options_.is_splitting_disabled = true;
+  options_.scheme_options = {"method=sequential"};
+  options_.step_count = 20;
+  options_.slice_count = 2;
+  options_.step_cost_us = 1e6;
+  options_.cost_spread = 6;
+  options_.state_size_mb = 0.1;
+  options_.heartbeat_interval_s = 2;
+  options_.deadline_slack = 0.1;
   const NightResult night = *run_night(options_);
-  for (const NightRun& run : std::span(night.runs).first(3))
+  for (const NightRun& run : std::span(night.runs).first(72))
     EXPECT_LT(run.duration_s, run.deadline_s) << run.name;
+  EXPECT_NEAR(night.planned_s / night.makespan_s, 1, 0.1);
 }
 
 class WideSolveNightTest : public NightTest {
