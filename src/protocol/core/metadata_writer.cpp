@@ -45,6 +45,7 @@ void MetadataWriter::handle_written(uint64_t batch_id) {
 }
 
 void MetadataWriter::flush() {
+  CHECK(!runtime_.is_compute_node(), "compute node {} would write metadata", runtime_.get_name());
   runtime_.get_environment().write_metadata(++last_batch_id_, std::exchange(writes_, {}));
 }
 

@@ -1,5 +1,6 @@
 #include "protocol/execution/task_executor.h"
 
+#include "common/check.h"
 #include "common/large_blob.h"
 #include "protocol/placement/placement.h"
 #include "protocol/scheduling/task_delegator.h"
@@ -152,6 +153,8 @@ GangAnswer TaskExecution::request_from_gang(const std::optional<TaskSequence>& r
 }
 
 void TaskExecution::submit_plain_task(const TaskConditions& conditions, bool is_hedge) {
+  CHECK(task_id_ == 0, "run_id={} slice_index={} would get a second plain task beside task_id={}",
+        request_.run->get_id(), request_.task.slice_index(), task_id_);
   executor_.leaders.announce_run(request_.run, request_.task.slice_index());
   ScheduledTask task;
   task.run = request_.run;

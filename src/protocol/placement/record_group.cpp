@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 
+#include "common/check.h"
+
 namespace parareal {
 
 int count_tolerated_domains(int domain_count) {
@@ -47,7 +49,12 @@ Members choose_group(const Members& candidates, GroupLimits limits) {
   for (const auto& [domain, size] : sizes_by_domain) sizes.push_back(size);
   Members group;
   for (const auto& [rank, member] : members_by_rank) group.push_back(member);
-  group.resize(choose_group_size(sizes, limits));
+  const int group_size = choose_group_size(sizes, limits);
+  CHECK(group_size <= std::min<int>(group.size(), limits.max_size) &&
+            group_size >= std::min<int>(sizes.size(), limits.max_size),
+        "group_size={} for {} candidates in {} failure domains; max_size={}", group_size,
+        group.size(), sizes.size(), limits.max_size);
+  group.resize(group_size);
   return group;
 }
 

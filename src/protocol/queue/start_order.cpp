@@ -6,6 +6,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "common/check.h"
 #include "common/limits.h"
 
 namespace parareal {
@@ -107,6 +108,8 @@ std::vector<std::string_view> select_due_runs(
     }
     if (!run.is_started) run_ids.push_back(run.run_id);
   }
+  CHECK(std::ssize(run_ids) <= std::max(limit, 0), "{} runs are due at once; limit={}",
+        run_ids.size(), limit);
   return run_ids;
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/record/proposal.h"
 
+#include "common/check.h"
+
 namespace parareal {
 namespace {
 
@@ -94,6 +96,13 @@ void propose_register(NodeContext& context, const pb::Register& base, pb::Regist
         "run_id={} would get a second outcome", base.summary().run_id());
   CHECK(value.summary().is_deleted() || !base.summary().is_deleted(),
         "run_id={} would return after its deletion", base.summary().run_id());
+  CHECK(base.summary().awaits_start() || !value.summary().awaits_start(),
+        "run_id={} would await its start again", base.summary().run_id());
+  const auto control_version = base.summary().control().version();
+  CHECK(value.summary().control().version() == control_version ||
+            value.summary().control().version() == control_version + 1,
+        "run_id={} would change its control version from {} to {}", base.summary().run_id(),
+        control_version, value.summary().control().version());
   pb::VoteRequest request;
   *request.mutable_base() = base;
   request.mutable_ballot()->set_round(round);

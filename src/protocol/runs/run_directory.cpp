@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
@@ -66,6 +67,7 @@ Run::Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange,
       run_id_(std::move(run_id)) {}
 
 const Run::SliceNodes& Run::get_slice_nodes(int slice_index) {
+  CHECK(definition_, "run_id={} is placed without its definition", run_id_);
   const uint64_t version = context_.get_routing_version();
   if (std::exchange(owner_routing_version_, version) != version) slice_nodes_.clear();
   const auto [entry, is_new] = slice_nodes_.try_emplace(slice_index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/check.h"
 #include "protocol/core/failure.h"
 #include "protocol/slices/checkpoint.h"
 #include "protocol/slices/repeated_sample.h"
@@ -410,6 +411,12 @@ void Slice::save() {
     return;
   }
   if (!is_repeatable) return;
+  for (const BlobRole role : list_blob_roles(replicator_->get_slice())) {
+    const int copy_count = get_copies(replicator_->get_slice(), role).size();
+    CHECK(std::cmp_greater_equal(copy_count, kRequiredCopyCount),
+          "run_id={} slice_index={} would be recorded with {} copies of role={}", run_->get_id(),
+          slice_index_, copy_count, static_cast<int>(role));
+  }
   pb::RecordReport report;
   *report.mutable_saved_slice() = replicator_->get_slice();
   send_report(report);
