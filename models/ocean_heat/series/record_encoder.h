@@ -24,7 +24,6 @@ class CurrentEncoder {
   // boundary_temperature. The encoder does not refer to it afterwards.
   static Result<CurrentEncoder> create(const PararealConfig& config);
 
-  std::vector<int64_t> get_record_shape() const { return {grid_.nz, grid_.ny, grid_.nx}; }
   // Moves velocities from the cell centres to the faces, and removes their divergence. Each
   // component has the record's shape, or is empty if the job lacks it. Thread-safe.
   Result<EncodedCurrents> encode_record(std::span<const double> eastward_velocity,

@@ -25,7 +25,6 @@ class BatchConverter {
         is_streamed_(is_streamed),
         remaining_records_(records) {}
 
-  bool has_next_batch() const { return !started_batches_.empty() || !remaining_records_.empty(); }
   // Returns the batches in the order of the records.
   Batch take_next_batch();
 
