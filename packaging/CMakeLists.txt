@@ -11,6 +11,14 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/parareal DESTINATION lib/python3/
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples slurm DESTINATION share/parareal
         USE_SOURCE_PERMISSIONS PATTERN "build*" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/parareal)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+        DESTINATION share/doc/parareal)
+# The manual's links to these directories then work in an installation too.
+foreach(target ../../parareal/examples ../../parareal/models ../../../include)
+  cmake_path(GET target FILENAME name)
+  file(CREATE_LINK ${target} ${CMAKE_CURRENT_BINARY_DIR}/${name} SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name} DESTINATION share/doc/parareal)
+endforeach()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ../LICENSE third-party-notice)
 file(READ ${PROJECT_SOURCE_DIR}/LICENSE license_text)
 file(READ third-party-notice notice_text)

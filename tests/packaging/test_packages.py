@@ -83,9 +83,25 @@ def test_daemon_needs_only_glibc(package_directory, tmp_path):
 
 def test_copyright_file_covers_the_static_libraries(package_directory, tmp_path):
     directory = unpack_debian_package(package_directory, tmp_path) / "share/doc/parareal"
-    for package in ("libelf-dev", "libprotobuf-dev", "libssl-dev", "libzstd-dev"):
+    sections = (REPOSITORY / "scripts/packages.txt").read_text().split("\n[")
+    (build_section,) = (section for section in sections if section.startswith("build]"))
+    shared_libraries = ("libcurl", "libhdf5", "libnetcdf")
+    packages = [
+        name
+        for name in build_section.split()
+        if name.endswith("-dev") and not name.startswith(shared_libraries)
+    ]
+    assert "libelf-dev" in packages
+    for package in packages:
         assert package in (directory / "copyright").read_text()
-        assert "License" in (directory / "third-party" / package).read_text()
+        assert "license" in (directory / "third-party" / package).read_text().lower()
+
+
+def test_installed_manual_links_to_the_examples(package_directory, tmp_path):
+    directory = unpack_debian_package(package_directory, tmp_path) / "share/doc/parareal/docs"
+    for path in ("examples/study", "models/cooling/cooling.c", "include/parareal/model.h"):
+        assert (directory / ".." / path).exists()
+    assert (directory / "../CHANGELOG.md").exists()
 
 
 def test_lintian_finds_no_error(package_directory):
