@@ -15,20 +15,28 @@ namespace {
 // After a solve that the estimate has demanded, the map serves at most this many segments before a
 // solve tests it. Each test multiplies that number by the same factor.
 constexpr int kTestIntervalFactor = 4;
+// Once a sweep has waited for its solves for this share of the serial time, a further sweep ends
+// the run sooner than an accurate map. The map then only has to keep the iteration converging.
+constexpr double kMaxSweepCost = 0.07;
+constexpr double kConvergentRelativeError = 0.02;
 
 const pb::Blob* find_blob(const std::optional<pb::Blob>& blob) { return blob ? &*blob : nullptr; }
 
 // Decides whether the map in `step` replaces G, and updates the schedule of its tests.
 bool choose_prediction(const pb::SecantParameters& parameters, SecantStep& step, double change,
-                       double residual_norm) {
+                       double residual_norm, int later_segment_count) {
   if (change == 0) return true;
   pb::SecantStep& fields = step.get_mutable_fields();
+  const double relative_error =
+      std::max(parameters.relative_error(),
+               step.header.relative_cost() > kMaxSweepCost ? kConvergentRelativeError : 0);
   const bool is_accurate =
-      !step.pairs.empty() &&
-      fields.error_factor() * residual_norm <=
-          std::max(parameters.absolute_error(), parameters.relative_error() * change);
-  if (is_accurate && fields.prediction_credit() > 0) {
-    fields.set_prediction_credit(fields.prediction_credit() - 1);
+      !step.pairs.empty() && fields.error_factor() * residual_norm <=
+                                 std::max(parameters.absolute_error(), relative_error * change);
+  // Near the run's end, a test delays it and protects few segments.
+  if (is_accurate &&
+      (fields.prediction_credit() > 0 || later_segment_count < fields.test_interval())) {
+    fields.set_prediction_credit(std::max(fields.prediction_credit() - 1, 0));
     return true;
   }
   fields.set_test_interval(kTestIntervalFactor * (is_accurate ? fields.test_interval() : 1));
@@ -111,6 +119,8 @@ bool SecantSlice::plan_start(const pb::SliceMessage& message, TaskContext& conte
 
 bool SecantSlice::plan_correction(SecantStep step, TaskContext& context) {
   const pb::SecantParameters& parameters = get_problem().scheme().secant();
+  const int later_segment_count =
+      count_segments(get_problem(), get_segment_end(), get_problem().slice_count());
   Visit visit{*step.state, fine_visit_count_};
   if (reaches_next_segment(step)) {
     if (visit_) {
@@ -122,8 +132,9 @@ bool SecantSlice::plan_correction(SecantStep step, TaskContext& context) {
       if (const pb::Blob* sketch = sketch_->get_output()) step.sketch = *sketch;
       if (visit_->fine_index) step.get_mutable_fields().set_fine_index(*visit_->fine_index);
     }
-    if (step.sketch && choose_prediction(parameters, step, /*change=*/sketch_->get_scalar(0),
-                                         /*residual_norm=*/sketch_->get_scalar(1))) {
+    if (step.sketch &&
+        choose_prediction(parameters, step, /*change=*/sketch_->get_scalar(0),
+                          /*residual_norm=*/sketch_->get_scalar(1), later_segment_count)) {
       step.state.reset();
       step.get_mutable_fields().set_kind(pb::SECANT_STEP_KIND_PREDICTION);
     } else {
@@ -172,6 +183,9 @@ bool SecantSlice::execute_step(SecantStep step, TaskContext& context) {
     }
     if (!coarse_->poll(context)) return false;
     step.set_state(coarse_->get_output());
+    step.header.set_relative_cost(step.header.relative_cost() +
+                                  coarse_->get_work() /
+                                      static_cast<double>(get_problem().step_count()));
   }
   if (ends_segment() && !is_guess) {
     if (step.get_kind() == pb::SECANT_STEP_KIND_GUESS_SOLVE ||

@@ -85,6 +85,13 @@ TEST(SecantMethodTest, ModelThatNoMapFitsFallsBackOnTheChain) {
   EXPECT_LT(secant.work_ratio, 1.4 * chain.work_ratio);
 }
 
+TEST(SecantMethodTest, CostlySweepAcceptsALessAccurateMap) {
+  const Cost cost = measure_cost(get_test_model(), "secant",
+                                 {make_number_parameter("map_error_factor", 0),
+                                  make_number_parameter("map_relative_error", 0)});
+  EXPECT_LT(cost.critical_path_ratio, 0.3);
+}
+
 TEST(SecantMethodTest, PairLimitBoundsTheStatesOnALink) {
   const auto count_states = [](int max_pair_count) {
     return measure_cost(make_nonlinear_model(), "secant",
