@@ -37,7 +37,8 @@ DeepLevels::DeepLevels(LevelPartition& partition, int64_t step_index, const Leve
       earlier_index_(step_index - 1),
       later_index_(step_index) {
   load_levels();
-  for (size_t index = 0; index < levels_.size(); ++index) compute_vertical_increments(index);
+  for (size_t index = 0; index < levels_.size(); ++index)
+    compute_vertical_increments(index, partition_.subdomain.get_tile());
   // One Euler step backward stands for the previous macro step.
   const StabilizedMethod euler_step{
       .stages = {{.time = 0, .euler_weight = 1}}, .substep = 1, .weight = 1};
@@ -200,11 +201,23 @@ template <typename Function>
 int DeepLevels::run_levels(const LevelTrajectory& above, const Function& plan_level) {
   const size_t batch_size = solve_.gang.is_split() ? levels_.size() : 1;
   int inverted_level = 0;
-  size_t finished_count = 0;
+  const auto update_increments = [&](size_t index, const Region& region) {
+    if (compute_vertical_increments(index, region)) inverted_level = levels_[index].view.level + 1;
+  };
   for (size_t end_index = batch_size; end_index <= levels_.size(); end_index += batch_size) {
     const std::span batch = std::span(levels_).first(end_index).last(batch_size);
     for (Level& level : batch) level.earlier = plan_level(level);
-    solve_.gang.is_split() ? run_split_stages(above) : run_unsplit_stages(batch[0]);
+    if (solve_.gang.is_split()) {
+      run_split_stages(above);
+    } else {
+      // A level's vertical increments need the result of the level below, which is now in the
+      // cache.
+      run_unsplit_stages(batch[0], [&](RowSpan span) {
+        if (end_index > 1)
+          update_increments(end_index - 2,
+                            {span.x_begin, span.x_end, span.y_index, span.y_index + 1});
+      });
+    }
     for (Level& level : batch) {
       spare_fields_.insert(spare_fields_.end(), level.spare_fields.begin(),
                            level.spare_fields.end());
@@ -212,14 +225,9 @@ int DeepLevels::run_levels(const LevelTrajectory& above, const Function& plan_le
       level.stages.clear();
       level.output_step_indexes.clear();
     }
-    // A level's vertical increments need the result of the level below.
-    for (; finished_count < (end_index == levels_.size() ? end_index : end_index - 1);
-         ++finished_count) {
-      if (compute_vertical_increments(finished_count)) {
-        inverted_level = levels_[finished_count].view.level + 1;
-      }
-    }
   }
+  for (size_t index = levels_.size() - batch_size; index < levels_.size(); ++index)
+    update_increments(index, partition_.subdomain.get_tile());
   return inverted_level;
 }
 
@@ -231,13 +239,16 @@ int64_t DeepLevels::compute_span(const Level& level, int64_t stage_index, RowSpa
   return update_count;
 }
 
-void DeepLevels::run_unsplit_stages(const Level& level) {
+template <typename Visitor>
+void DeepLevels::run_unsplit_stages(const Level& level, const Visitor& visit_result) {
   const BlockLayout layout(solve_.basin.grid.nx, solve_.basin.grid.ny, 1);
   int64_t update_count = 0;
   for (int index = 0; index < level.get_stage_count(); index += kMaxSkewedStepCount) {
-    visit_skewed_spans(
-        layout, std::min(kMaxSkewedStepCount, level.get_stage_count() - index),
-        [&](int lag, RowSpan span) { update_count += compute_span(level, index + lag, span); });
+    visit_skewed_spans(layout, std::min(kMaxSkewedStepCount, level.get_stage_count() - index),
+                       [&](int lag, RowSpan span) {
+                         update_count += compute_span(level, index + lag, span);
+                         if (index + lag + 1 == level.get_stage_count()) visit_result(span);
+                       });
   }
   solve_.gang.report_work(solve_.cost.add_updates(update_count, kStagePassCount));
 }
@@ -274,7 +285,7 @@ void DeepLevels::run_split_stages(const LevelTrajectory& above) {
   run_shifted_sweeps(solve_.gang, *solve_.shift_planner, partition_.subdomain, sweeps);
 }
 
-bool DeepLevels::compute_vertical_increments(size_t index) {
+bool DeepLevels::compute_vertical_increments(size_t index, const Region& region) {
   const Level& level = levels_[index];
   const int level_index = level.view.level;
   // The level itself stands for a neighbour that is not a deep level.
@@ -286,7 +297,7 @@ bool DeepLevels::compute_vertical_increments(size_t index) {
        .above_weight = get_face_rate(solve_.basin, level_index, level_index),
        .below_weight = get_face_rate(solve_.basin, level_index + 1, level_index),
        .increments = level.earlier_increments},
-      partition_.subdomain.get_tile());
+      region);
 }
 
 }  // namespace parareal::ocean_heat

@@ -70,10 +70,12 @@ class DeepLevels {
   int run_levels(const LevelTrajectory& above, const Function& plan_level);
   // Returns the physics cell updates.
   int64_t compute_span(const Level& level, int64_t stage_index, RowSpan span) const;
-  void run_unsplit_stages(const Level& level);
+  // Calls visit_result(span) when the last stage has computed that span.
+  template <typename Visitor>
+  void run_unsplit_stages(const Level& level, const Visitor& visit_result);
   Sweep make_sweep(const Level& level, const LevelTrajectory& above);
   void run_split_stages(const LevelTrajectory& above);
-  bool compute_vertical_increments(size_t index);
+  bool compute_vertical_increments(size_t index, const Region& region);
 
   LevelPartition& partition_;
   MultirateSolve& solve_;

@@ -74,6 +74,11 @@ class LevelRow {
   RowCoefficients row_;
 };
 
+// The column index at x index 0 of the row to prefetch while `y_index` is computed.
+inline int64_t get_prefetch_index(const BlockLayout& layout, int y_index) {
+  return layout.get_column_index(0, std::min(y_index + 2, layout.row_count - 1));
+}
+
 // Whether the stage has the fields of `above`, and a weight other than 1, are template arguments,
 // because branches on them would take the loop's registers.
 template <LevelKind kKind, bool kHasAbove, bool kHasWeight>
@@ -95,7 +100,6 @@ Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int64_
 
 template <bool kHasAbove, bool kHasWeight>
 int64_t compute_stage_row(const LevelView view, const LevelStage& arguments, RowSpan span) {
-  constexpr int kPrefetchRowCount = 2;
   const LevelStage stage = arguments;  // No store can alias the copy, so it stays in registers.
   const LevelRow row(view, stage, span.y_index);
   const int level = view.level;
@@ -107,8 +111,7 @@ int64_t compute_stage_row(const LevelView view, const LevelStage& arguments, Row
   double* output = stage.output + row.get_column_index(0);
   // A macro step's first stage finds none of the level's fields in the cache.
   const BlockLayout layout = view.stencil->layout;
-  const int64_t prefetch_index =
-      layout.get_column_index(0, std::min(span.y_index + kPrefetchRowCount, layout.row_count - 1));
+  const int64_t prefetch_index = get_prefetch_index(layout, span.y_index);
   const auto prefetch_fields = [&](int64_t x_index) {
     const int64_t index = prefetch_index + x_index;
     prefetch_line(stage.input + index + layout.row_stride);
@@ -166,9 +169,13 @@ int64_t compute_stage_row(const LevelView view, const LevelStage& arguments, Row
   Vector max_inversions{};
   for (int y_index = region.y_begin; y_index < region.y_end; ++y_index) {
     const int64_t first_index = view.stencil->layout.get_column_index(0, y_index);
+    const int64_t prefetch_index = get_prefetch_index(view.stencil->layout, y_index);
     for (int x_index = region.x_begin & -kLaneCount; x_index < region.x_end;
          x_index += kLaneCount) {
       const int64_t index = first_index + x_index;
+      prefetch_line(exchange.above + prefetch_index + x_index);
+      prefetch_line(exchange.centre + prefetch_index + x_index);
+      prefetch_line(exchange.increments + prefetch_index + x_index);
       const Vector counts = LaneRange(region.x_begin - x_index, region.x_end - x_index)
                                 .select_lanes(load_vector(level_counts + index), Vector{});
       const Vector centre = load_vector(exchange.centre + index);
