@@ -267,7 +267,7 @@ TEST(ForecastTest, RoundTripSlowsOnlyAGangThatSpansNodes) {
     return predict_makespan_s({input}, 8, costs) - duration_s;
   };
   EXPECT_EQ(predict_delay_s({.slot_count = 8}, 1), 0);
-  EXPECT_NEAR(predict_delay_s({.slot_count = 1}, 8), 200000 * 0.01 * 7 / 8, 1);
+  EXPECT_NEAR(predict_delay_s({.slot_count = 1}, 8), 200000 * 1.3 * 0.01 * 7 / 8, 1);
 }
 
 TEST(ForecastTest, RandomNightsEndBetweenTheirFloorAndTheirTimeOnOneSlot) {

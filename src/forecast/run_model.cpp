@@ -24,6 +24,10 @@ constexpr double kDrainSolveCount = 1;
 constexpr double kContentionSolveCount = 1;
 // Of a gang's computation: its waits for the slowest member and between tasks.
 constexpr double kGangWaitShare = 0.06;
+// What a gang's member spends on each step's exchange, and the round trips that other nodes add.
+// See journal/deadlines.md for these constants.
+constexpr double kLocalExchangeTimeS = 0.5e-3;
+constexpr double kRoundTripCountPerStep = 1.3;
 // Of the slot time of wide solves on a full cluster: the slots into which no waiting solve fits.
 constexpr double kFragmentationShare = 0.08;
 constexpr double kFullShare = 0.99;
@@ -258,9 +262,12 @@ void RunModel::advance(double start_time_s, double interval_s) {
 
 double RunModel::estimate_efficiency(double gang_size, bool is_coarse) const {
   const double size = std::max(gang_size, 1.0);
-  const double network_s = size > slots_per_node_ ? round_trip_s_ : 0;
-  return 1 / (1 / estimate_gang_efficiency(size, fine_step_s_, is_coarse) +
-              kGangWaitShare * (1 - 1 / size) + (size - 1) * network_s / fine_step_s_);
+  const double exchange_s =
+      kLocalExchangeTimeS + (size > slots_per_node_ ? kRoundTripCountPerStep * round_trip_s_ : 0);
+  const double efficiency_without_exchanges =
+      estimate_gang_efficiency(size, std::numeric_limits<double>::infinity(), is_coarse);
+  return 1 / (1 / efficiency_without_exchanges + kGangWaitShare * (1 - 1 / size) +
+              (size - 1) * exchange_s / std::max(fine_step_s_, kLocalExchangeTimeS));
 }
 
 bool RunModel::is_chain_contended() const {

@@ -105,12 +105,14 @@ class Night {
     return compute_forecast(inputs, slot_count, measure_costs(cluster_.get_nodes().front()));
   }
 
-  // As the daemon does. A simulated exchange includes what tunnels add to a real round trip.
+  // The daemon measures the round trip. Here it is the one that explains the simulated exchange.
   CostSnapshot measure_costs(const SimulatedNode& node) const {
-    constexpr double kLocalExchangeMs = 1;
+    constexpr double kLocalExchangeMs = 0.5;
+    constexpr double kRoundTripCountPerStep = 1.3;
+    const double exchange_ms = options_.exchange_ms + 1.5 * options_.latency_ms;  // With jitter.
     CostSnapshot costs = node.get_cost_snapshot();
     costs.round_trip_s =
-        1e-3 * std::max(options_.exchange_ms - kLocalExchangeMs + options_.latency_ms, 0.0);
+        1e-3 * std::max(exchange_ms - kLocalExchangeMs, 0.0) / kRoundTripCountPerStep;
     return costs;
   }
 
