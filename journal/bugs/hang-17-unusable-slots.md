@@ -74,6 +74,14 @@ gang could concede. It waits longer on a cluster of one slot, or behind other un
 a gang's loss leaves such a wait. Removing it needs gang members that can be suspended, which we have not attempted.
 `tests/known_issues/test_scheduling.py` shows each form, most of them with `TinyRunDelayTest`.
 
+**Two rules that were considered for all those forms, and not built.**
+
+- One more slot per node, in which a run without a timing or with little work runs for a few seconds beside the others. A plain worker is 17 nice levels below a member, so it would get 2% of a
+  busy core: that passes the tests in `sleep` mode and helps no real cluster. It needs a third kind of worker, and a limit that keeps sleeping nights from beating their floor.
+- Short runs preempt long plain solves. That covers only the solves without tiles, and a suspended solve cannot move to an idle node.
+
+Suspending a member for up to 2 s remains the design that would cover all forms and replace `SlotConcession`. The balancer and the member's speed must then ignore that time.
+
 **Limits.**
 
 - Gangs leave a pool only if it is oversubscribed. Otherwise they may hold the slots that a restricted gang has been granted.

@@ -15,7 +15,17 @@ case became worse: it was unfinished after 360 s, and gang sizes were often 2 an
 slices of 1 h, hedges fell from 12 to 0, but one of six runs still took 1.84 solve times (up to 3.12 before). Two causes are suspected
 and untested: uneven grants for tasks without parts, and `Gang::should_restart`, in which a late gang abandons its task to shrink.
 
-**Open.** The same hedge rescues a run from a hung node of a busy cluster, so it cannot simply wait for an idle slot.
+**Fix.** Three rules:
 
-**Tests.** `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` and `test_new_run_does_not_wait_for_hedges_of_long_first_tasks` are
-expected to fail. In the second, a tiny run takes 3,532 s; if it is submitted before the hedges, it takes under 2 s.
+1. Without a timing, a gang that makes progress is not hedged, as in that attempt. A hung node makes none, and is still hedged after 60 s.
+2. A gang that makes progress never abandons its task for a hedge, which would start from the first step.
+3. A gang is not late while other gangs hold every slot that it could use. If they hang, their own hedges free the slots.
+
+The attempt had lacked the third. With only the first two, the run that waited collected up to 22 hedges, which took all slots when the other gang ended, so that it
+was solved unsplit: two runs on six slots took 7.1 times their floor.
+
+**Cost.** A gang on one very slow node keeps a first task that has no parts for up to 128 minutes, like a gang on several nodes. A run waits for a task without parts
+even if that takes hours (hang-17).
+
+**Tests.** `GangSlotsTest.LongFirstTasksOfHealthyGangsAreNotHedged`, `GangThatWaitsForTheLongTaskOfAnotherIsNotHedged` and `TinyRunTest.StartsBesideLongFirstTasks` fail without
+the rules. The former test on real processes, which takes 80 s, passed once and was dropped in favour of the first.

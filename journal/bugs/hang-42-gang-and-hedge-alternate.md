@@ -9,9 +9,7 @@ and the hedge is cancelled. Both start from step 0 each time.
 
 Seed 97014498 also restarts a gang on one node without end.
 
-**Open.** No fix was attempted.
+**Fix.** The first two rules of [hang-34](hang-34-long-first-tasks.md): a gang that makes progress gives up no task for a hedge, so the two cannot alternate.
 
-**Test.** `test_long_solve_ends_beside_a_node_whose_workers_die` replays the seed.
-
-The protocol changes of format 5 gave that seed another schedule, in which it passes. Nothing fixed the bug, which now has no test.
-Replay the seed at 906f353.
+**Test.** The seeds have other schedules since format 5, and were not replayed. `GangBesideFaultyNodeTest` scripts their situation, with and without a timing. Without the rules, five
+of its eight runs take 3,940 to 4,380 s for a slice of 1,800 s, and with them all take under 3,600 s. It does not reproduce the endless form.
