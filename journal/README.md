@@ -40,6 +40,7 @@ open ones.
 | [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [fleet-interface](fleet-interface.md) | How does a rented machine join, and how many should be rented? |
 | [churn-nights](churn-nights.md) | What does a night with churn cost to simulate, and what did it show? |
+| [night-overhead](night-overhead.md) | Where does the task overhead of a night on real machines come from? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [checkpoints](checkpoints.md) | What must be saved for a run to resume from a saved slice, and for how long? |
 | [compute-placement](compute-placement.md) | Who owns a slice while machines come and go, and what does a leaving one hand over? |
@@ -85,6 +86,7 @@ open ones.
 | [run-logs](run-logs.md) | How does a model's output reach its analyst? |
 | [python-tiles](python-tiles.md) | What does a NumPy model need to gain from the cluster? |
 | [delivery](delivery.md) | How do results reach a directory or bucket without a client? |
+| [thinning](thinning.md) | Which saved states can a run release, and when? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [ensemble-object](ensemble-object.md) | What makes members one ensemble, and how are their files joined? |
 | [run-control](run-control.md) | Where are updates and holds stored, and how does a retry reuse slices? |
@@ -99,6 +101,7 @@ open ones.
 | [bundle-packing](bundle-packing.md) | Which files go into a model's bundle, and what does an edit cost? |
 | [cpu-classes-and-samples](cpu-classes-and-samples.md) | How does a run exclude bits that depend on the CPU or the process? |
 | [command-models](command-models.md) | How do an unmodified executable's files become saved slices? |
+| [restart-checks](restart-checks.md) | How is an unmodified executable kept from reporting a wrong result as a success? |
 | [mpi-executables](mpi-executables.md) | How do MPI executables run, and why are ranks across nodes not planned? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 | [tile-layout](tile-layout.md) | How are tiles laid out, how are undeclared costs learnt, and what does a model see of its gang? |
@@ -109,6 +112,7 @@ open ones.
 |---|---|
 | [simulator](simulator.md) | What does deterministic simulation find? |
 | [fault-tests](fault-tests.md) | Do the guarantees hold on real processes under faults? |
+| [night-histories](night-histories.md) | Do the guarantees hold when a night uses every feature at once? |
 | [certificate-audit](certificate-audit.md) | Do the proof and the cost accounting match the code? |
 | [upgrade](upgrade.md) | Does a new release open what an earlier one stored? |
 | [releases-and-invariants](releases-and-invariants.md) | How are releases numbered, which terms were renamed, and which invariants are asserted? |
