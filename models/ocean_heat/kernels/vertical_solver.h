@@ -192,21 +192,25 @@ int64_t solve_row_groups(const BasinView& basin, const Step& step, RowSpan span,
 
   const GroupRow row(basin, step, span);
   Vector update_counts{};  // Integers, so the order of summation does not matter.
+  // The rows of two deep columns would not fit in the first-level cache.
+  constexpr int kMaxPipelinedLevelCount = 24;
+  const bool is_pipelined = level_count <= kMaxPipelinedLevelCount;
+  const int lag = is_pipelined ? kLaneCount : 0;
   bool has_started = false;
-  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end || has_started;
+  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end + lag;
        x_index += kLaneCount) {
-    const bool must_finish = std::exchange(has_started, false);
+    const bool had_started = std::exchange(has_started, false);
     if (x_index < span.x_end) {
       const ColumnGroup group(row, x_index);
       has_started = group.get_end_level() > 0;
       VerticalSolver solver(stencil, group, weights, rows);
       if (has_started) start_solve(group, solver);
     }
-    if (must_finish) {
-      const ColumnGroup group(row, x_index - kLaneCount);
-      update_counts += VerticalSolver(stencil, group, weights, started_rows).finish_solve();
+    if (is_pipelined) std::swap(rows, started_rows);
+    if (is_pipelined ? had_started : has_started) {
+      const ColumnGroup group(row, x_index - lag);
+      update_counts += VerticalSolver(stencil, group, weights, rows).finish_solve();
     }
-    std::swap(rows, started_rows);
   }
   return static_cast<int64_t>(sum_lanes(update_counts));
 }
