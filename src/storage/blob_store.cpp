@@ -17,6 +17,7 @@ namespace {
 // Temporary files share the blobs' directory: Linux serializes all renames between directories of
 // one file system.
 constexpr std::string_view kTemporaryPrefix = "tmp-";
+constexpr size_t kMinCompactedEntryCount = 256;
 
 }  // namespace
 
@@ -47,7 +48,9 @@ Result<void> BlobStore::scan_directory() try {
     if (name.starts_with(kTemporaryPrefix)) {
       std::filesystem::remove(entry.path());
     } else if (digest && format_hex(*digest) == name && entry.is_regular_file()) {
-      insert_entry({entry.path(), *digest, static_cast<int64_t>(entry.file_size())}, true);
+      const auto size_bytes = static_cast<int64_t>(entry.file_size());
+      idle_blobs_.emplace(CompactDigest(*digest), IdleBlob{size_bytes, kUnknownChecksum});
+      stored_bytes_ += size_bytes;
     }
   }
   return {};
@@ -91,10 +94,32 @@ std::filesystem::path BlobStore::get_path(const Digest& digest) const {
   return directory_ / format_hex(digest);
 }
 
+BlobStore::Entry* BlobStore::load_entry(const Digest& digest) const {
+  if (const auto entry = entries_.find(digest); entry != entries_.end()) return &entry->second;
+  const auto idle = idle_blobs_.find(digest);
+  if (idle == idle_blobs_.end()) return nullptr;
+  auto blob = std::make_shared<StoredBlob>(digest, idle->second.size_bytes, idle->second.checksum);
+  idle_blobs_.erase(idle);
+  compact_entries();
+  return &(entries_[digest] = {std::move(blob), /*is_published=*/true});
+}
+
+void BlobStore::compact_entries() const {
+  if (entries_.size() < 2 * compacted_entry_count_ + kMinCompactedEntryCount) return;
+  std::erase_if(entries_, [this](const auto& item) {
+    const auto& [blob, is_published] = item.second;
+    // With the index locked, a use count of 1 cannot increase.
+    if (!is_published || blob.use_count() > 1) return false;
+    idle_blobs_.emplace(CompactDigest(blob->digest), IdleBlob{blob->size_bytes, blob->checksum});
+    return true;
+  });
+  compacted_entry_count_ = entries_.size();
+}
+
 BlobHandle BlobStore::find(const Digest& digest) const {
   const std::lock_guard lock(index_mutex_);
-  const auto entry = entries_.find(digest);
-  return entry != entries_.end() && entry->second.is_published ? entry->second.blob : nullptr;
+  const Entry* entry = load_entry(digest);
+  return entry != nullptr && entry->is_published ? entry->blob : nullptr;
 }
 
 Result<BlobHandle> BlobStore::find_expected(const Digest& digest) const {
@@ -107,16 +132,20 @@ Result<BlobHandle> BlobStore::find_expected(const Digest& digest) const {
 
 BlobHandle BlobStore::find_committed(const Digest& digest) const {
   const std::lock_guard lock(index_mutex_);
-  const auto entry = entries_.find(digest);
-  return entry != entries_.end() ? entry->second.blob : nullptr;
+  const Entry* entry = load_entry(digest);
+  return entry != nullptr ? entry->blob : nullptr;
 }
 
 BlobHandle BlobStore::find_next(const Digest& digest) const {
   const std::lock_guard lock(index_mutex_);
-  for (auto entry = entries_.upper_bound(digest); entry != entries_.end(); ++entry) {
-    if (entry->second.is_published) return entry->second.blob;
+  const auto entry = std::find_if(entries_.upper_bound(digest), entries_.end(),
+                                  [](const auto& item) { return item.second.is_published; });
+  const auto idle = idle_blobs_.upper_bound(digest);
+  if (idle != idle_blobs_.end() &&
+      (entry == entries_.end() || CompactDigest::Less()(idle->first, entry->first))) {
+    return load_entry(Digest(idle->first))->blob;
   }
-  return nullptr;
+  return entry != entries_.end() ? entry->second.blob : nullptr;
 }
 
 bool BlobStore::is_unreadable(const Digest& digest) const {
@@ -133,7 +162,7 @@ BlobHandle BlobStore::find_next_unreadable(const Digest& digest) const {
 
 bool BlobStore::has_file(const Digest& digest) const {
   const std::lock_guard lock(index_mutex_);
-  return entries_.contains(digest) ||
+  return entries_.contains(digest) || idle_blobs_.contains(digest) ||
          std::ranges::any_of(writer_digests_, [&](const auto& pointer) {
            const auto writer_digest = pointer.lock();
            return writer_digest && *writer_digest == digest;
@@ -143,9 +172,12 @@ bool BlobStore::has_file(const Digest& digest) const {
 std::vector<Digest> BlobStore::list_digests() const {
   const std::lock_guard lock(index_mutex_);
   std::vector<Digest> digests;
+  digests.reserve(idle_blobs_.size() + entries_.size());
+  for (const auto& [digest, blob] : idle_blobs_) digests.emplace_back(digest);
   for (const auto& [digest, entry] : entries_) {
     if (entry.is_published) digests.push_back(digest);
   }
+  std::inplace_merge(digests.begin(), digests.begin() + std::ssize(idle_blobs_), digests.end());
   return digests;
 }
 
@@ -184,11 +216,12 @@ Result<std::unique_ptr<BlobWriter>> BlobStore::create_writer(const Digest& diges
       [this, size_bytes, writer_digest] { record_write_failure(size_bytes); });
 }
 
-BlobHandle BlobStore::insert_entry(const BlobFile& file, bool is_published) {
+BlobHandle BlobStore::insert_unpublished_entry(const BlobFile& file) {
   auto blob = std::make_shared<StoredBlob>(file.digest, file.size_bytes, file.checksum);
   const std::lock_guard lock(index_mutex_);
-  entries_.emplace(file.digest, Entry{blob, is_published});
-  if (!is_published) unpublished_digests_.insert(file.digest);
+  compact_entries();
+  entries_.emplace(file.digest, Entry{blob});
+  unpublished_digests_.insert(file.digest);
   stored_bytes_ += file.size_bytes;
   return blob;
 }
@@ -228,7 +261,7 @@ Result<BlobHandle> BlobStore::commit(const BlobFile& temporary_file) {
   RETURN_IF_ERROR(install_file(temporary_file, /*must_sync=*/false));
   // A large file was reserved or written before the last measurement.
   if (!is_large_blob(temporary_file.size_bytes)) free_bytes_ -= temporary_file.size_bytes;
-  return insert_entry(temporary_file, false);
+  return insert_unpublished_entry(temporary_file);
 }
 
 Result<BlobHandle> BlobStore::commit(BlobWriter& writer) {
@@ -253,8 +286,8 @@ bool BlobStore::publish(const std::vector<BlobHandle>& blobs) {
 
 void BlobStore::remove(const Digest& digest) {
   const std::lock_guard lock(index_mutex_);
-  if (const auto entry = entries_.find(digest); entry != entries_.end()) {
-    entry->second.is_published = false;
+  if (Entry* entry = load_entry(digest)) {
+    entry->is_published = false;
     unpublished_digests_.insert(digest);
     unreadable_digests_.erase(digest);
   }

@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "common/compact_digest.h"
 #include "storage/blob_file.h"
 #include "storage/incoming_blobs.h"
 #include "storage/spare_files.h"
@@ -110,6 +111,11 @@ class BlobStore {
     BlobHandle blob;
     bool is_published = false;
   };
+  // A published blob without a handle. It takes a third of the memory of an Entry.
+  struct IdleBlob {
+    int64_t size_bytes;
+    Checksum checksum;
+  };
 
   BlobStore(std::filesystem::path directory, FileDescriptor directory_file, int64_t min_free_bytes,
             LossHandler handle_loss);
@@ -123,7 +129,11 @@ class BlobStore {
   Result<void> install_file(const BlobFile& temporary_file, bool must_sync);
   // Also returns a blob that is not published.
   BlobHandle find_committed(const Digest& digest) const;
-  BlobHandle insert_entry(const BlobFile& file, bool is_published);
+  // These two need the index locked. The first moves an idle blob to `entries_`, and returns null
+  // for an unknown one. The second does the opposite, whenever `entries_` has doubled.
+  Entry* load_entry(const Digest& digest) const;
+  void compact_entries() const;
+  BlobHandle insert_unpublished_entry(const BlobFile& file);
   // Unlinks the file of `digest` if `should_erase`, called with the index locked, returns true.
   void erase_entry_if(const Digest& digest, const std::function<bool(const Entry&)>& should_erase);
 
@@ -143,7 +153,10 @@ class BlobStore {
   // Makes a rename or unlink atomic with its index update. Locked before `index_mutex_`.
   std::mutex file_mutex_;
   mutable std::mutex index_mutex_;  // Guards the members below. Never held during I/O.
-  std::map<Digest, Entry> entries_;
+  // Each file is in one of these two.
+  mutable std::map<Digest, Entry> entries_;
+  mutable std::map<CompactDigest, IdleBlob, CompactDigest::Less> idle_blobs_;
+  mutable size_t compacted_entry_count_ = 0;  // After the last compaction.
   // A blob that is not published is in one of these.
   std::set<Digest> unpublished_digests_;
   std::set<Digest> unreadable_digests_;

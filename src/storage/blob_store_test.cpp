@@ -47,6 +47,28 @@ TEST_F(BlobStoreTest, ReopeningKeepsBlobsAndRemovesTemporaryFiles) {
   EXPECT_TRUE(store->verify(store->find(digest_)));
 }
 
+TEST_F(BlobStoreTest, CompactionOfTheIndexKeepsEveryBlobAndEveryHandle) {
+  const BlobHandle pinned_blob = add_blob(content_);
+  std::set<Digest> digests{digest_};
+  for (int index = 0; index < 1000; ++index)
+    digests.insert(add_blob(std::to_string(index))->digest);
+  const Digest removed_digest = compute_digest(std::string_view("0"));
+  store->remove(removed_digest);
+  store->collect_garbage();
+  digests.erase(removed_digest);
+
+  std::vector<Digest> visited_digests;
+  for (BlobHandle blob = store->find_next({}); blob; blob = store->find_next(blob->digest)) {
+    EXPECT_TRUE(store->verify(blob));
+    visited_digests.push_back(blob->digest);
+  }
+  EXPECT_THAT(visited_digests, testing::ElementsAreArray(digests));
+  EXPECT_EQ(store->list_digests(), visited_digests);
+  EXPECT_TRUE(std::ranges::all_of(digests, std::bind_front(&BlobStore::has_file, store.get())));
+  EXPECT_EQ(store->find(digest_), pinned_blob);
+  EXPECT_EQ(count_files(), digests.size());
+}
+
 TEST_F(BlobStoreTest, ContentWithAnotherDigestOrSizeIsRefused) {
   for (const std::string& content : {generate_content(content_.size(), 2), content_.substr(1)}) {
     const auto writer = *store->create_writer(digest_, std::ssize(content_));

@@ -191,12 +191,12 @@ Result<MetadataValues> MetadataDatabase::rebuild_file(Error& damage) {
 Result<void> MetadataDatabase::apply_changes(const MetadataChanges& changes) {
   const Result<SqliteConnection*> connection = get_connection();
   RETURN_IF_ERROR(connection);
-  RETURN_IF_ERROR((*connection)->execute_sql("BEGIN"));
+  RETURN_IF_ERROR((*connection)->execute_statement("BEGIN"));
   // A commit whose fsync failed is still in the WAL file, where recovery would find it. Writing a
   // page overwrites it even if `changes` change nothing.
   if (has_failed_commit_) RETURN_IF_ERROR(write_format_version(**connection));
   RETURN_IF_ERROR(update_metadata_table(**connection, changes));
-  return (*connection)->execute_sql("COMMIT");
+  return (*connection)->execute_statement("COMMIT");
 }
 
 }  // namespace parareal

@@ -89,7 +89,7 @@ class MetadataDatabaseTest : public testing::Test {
 
 TEST_F(MetadataDatabaseTest, OmittedRowsAreReadOnDemand) {
   const auto database = *MetadataDatabase::open(
-      path_, [](const std::string& key, const MetadataValues&) { return key >= "key010"; });
+      path_, [](const std::string& key, const auto&...) { return key >= "key010"; });
   EXPECT_EQ(database->take_initial_values().rbegin()->first, "key009");
   MetadataValues expected(values_.find("key010"), values_.find("key020"));
   expected["key199"] = values_["key199"];

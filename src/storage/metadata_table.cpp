@@ -75,7 +75,7 @@ Result<uint64_t> run_statement(SqliteConnection& connection, sqlite3_stmt* state
 }
 
 Result<uint64_t> read_total_checksum(SqliteConnection& connection) {
-  const auto query = connection.prepare_statement("SELECT checksum FROM total");
+  const auto query = connection.reuse_statement("SELECT checksum FROM total");
   RETURN_IF_ERROR(query);
   return run_statement(connection, query->get());
 }
@@ -104,11 +104,11 @@ Result<void> create_metadata_table(SqliteConnection& connection, const MetadataV
 }
 
 Result<void> update_metadata_table(SqliteConnection& connection, const MetadataChanges& changes) {
-  const auto lookup = connection.prepare_statement("SELECT checksum FROM metadata WHERE key = ?");
+  const auto lookup = connection.reuse_statement("SELECT checksum FROM metadata WHERE key = ?");
   RETURN_IF_ERROR(lookup);
-  const auto insertion = connection.prepare_statement("REPLACE INTO metadata VALUES (?, ?, ?)");
+  const auto insertion = connection.reuse_statement("REPLACE INTO metadata VALUES (?, ?, ?)");
   RETURN_IF_ERROR(insertion);
-  const auto deletion = connection.prepare_statement("DELETE FROM metadata WHERE key = ?");
+  const auto deletion = connection.reuse_statement("DELETE FROM metadata WHERE key = ?");
   RETURN_IF_ERROR(deletion);
   Result<uint64_t> total_checksum = read_total_checksum(connection);
   RETURN_IF_ERROR(total_checksum);
@@ -125,8 +125,13 @@ Result<void> update_metadata_table(SqliteConnection& connection, const MetadataC
     RETURN_IF_ERROR(run_statement(connection, change));
     *total_checksum += checksum - *old_checksum;
   }
-  return connection.execute_sql(fmt::format("REPLACE INTO total (rowid, checksum) VALUES (1, {})",
-                                            static_cast<int64_t>(*total_checksum)));
+  const auto update =
+      connection.reuse_statement("REPLACE INTO total (rowid, checksum) VALUES (1, ?)");
+  RETURN_IF_ERROR(update);
+  if (sqlite3_bind_int64(update->get(), 1, static_cast<int64_t>(*total_checksum)) != SQLITE_OK)
+    return connection.get_error();
+  RETURN_IF_ERROR(run_statement(connection, update->get()));
+  return {};
 }
 
 Result<int> read_format_version(SqliteConnection& connection) {
@@ -154,7 +159,7 @@ Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int form
     const uint64_t checksum = compute_row_checksum(row.key, row.value, format_version);
     altered_row_count += row.checksum != checksum;
     checksum_sum += checksum;
-    if (omits_row && omits_row(row.key, values)) return;
+    if (omits_row && omits_row(row.key, row.value, values)) return;
     values.emplace_hint(values.end(), std::move(row.key), std::move(row.value));
   }));
   const Result<uint64_t> total_checksum = read_total_checksum(connection);
@@ -169,7 +174,7 @@ Result<void> read_prefixed_rows(SqliteConnection& connection, const std::string&
                                 MetadataValues& values) {
   std::string end_key = key_prefix;
   ++end_key.back();
-  const auto query = connection.prepare_statement(
+  const auto query = connection.reuse_statement(
       "SELECT key, value, checksum FROM metadata WHERE key >= ? AND key < ?");
   RETURN_IF_ERROR(query);
   if (!bind_parameter(query->get(), 1, key_prefix) || !bind_parameter(query->get(), 2, end_key))

@@ -21,8 +21,10 @@ using MetadataValues = std::map<std::string, std::string>;
 // An absent value erases its key.
 using MetadataChanges = std::map<std::string, std::optional<std::string>>;
 
-// Whether to omit a row from a result, given the result's rows with lower keys.
-using RowFilter = std::function<bool(const std::string& key, const MetadataValues& earlier_rows)>;
+// Whether to omit a row from a result, given the result's rows with lower keys. It may add the
+// value to those in a more compact form.
+using RowFilter = std::function<bool(const std::string& key, const std::string& value,
+                                     MetadataValues& earlier_rows)>;
 
 // Replaces the table, of any format version, by one that has `values`, in one transaction.
 Result<void> create_metadata_table(SqliteConnection& connection, const MetadataValues& values);

@@ -74,6 +74,23 @@ Result<SqliteConnection::Statement> SqliteConnection::prepare_statement(const st
   return Statement(statement, sqlite3_finalize);
 }
 
+Result<SqliteConnection::Statement> SqliteConnection::reuse_statement(const std::string& sql) {
+  auto entry = statements_by_sql_.find(sql);
+  if (entry == statements_by_sql_.end()) {
+    Result<Statement> statement = prepare_statement(sql);
+    RETURN_IF_ERROR(statement);
+    entry = statements_by_sql_.emplace(sql, *std::move(statement)).first;
+  }
+  return Statement(entry->second.get(), sqlite3_reset);
+}
+
+Result<void> SqliteConnection::execute_statement(const std::string& sql) {
+  const Result<Statement> statement = reuse_statement(sql);
+  RETURN_IF_ERROR(statement);
+  if (sqlite3_step(statement->get()) == SQLITE_DONE) return {};
+  return get_error();
+}
+
 Result<std::string> SqliteConnection::query_text(const std::string& sql) {
   const Result<Statement> query = prepare_statement(sql);
   RETURN_IF_ERROR(query);

@@ -11,37 +11,46 @@ namespace {
 
 constexpr Intervals kRecoveredBlobTimeout{30};
 
-}  // namespace
-
-std::string get_pin_key(const std::string& run_id, const Digest& digest) {
-  return kPinKeyPrefix + run_id + "/" + format_hex(digest);
+std::set<std::string> copy_run_ids(const auto& pointers) {
+  std::set<std::string> run_ids;
+  for (const std::string* run_id : pointers) run_ids.insert(*run_id);
+  return run_ids;
 }
 
+}  // namespace
+
 BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : context_(context) {
-  for (const Digest& digest : stored_state.blob_digests) handle_added(digest);
-  for (const auto& pin : load_messages<pb::StoredPin>(stored_state, kPinKeyPrefix)) {
-    if (contains(pin.digest()) && !context.catalog.is_deleted(pin.run_id())) {
-      blobs_[pin.digest()].pinning_run_ids.insert(pin.run_id());
-      pins_by_run_id_[pin.run_id()].insert(pin.digest());
-      unpinned_digests_.erase(pin.digest());
-      if (pin.expiry_saved_count() > 0)
-        expiry_saved_counts_[{pin.run_id(), pin.digest()}] = pin.expiry_saved_count();
+  blobs_.reserve(stored_state.blob_digests.size());
+  for (const Digest& digest : stored_state.blob_digests) {
+    blobs_.try_emplace(CompactDigest(digest));
+    touch(digest);
+  }
+  visit_stored_pins(stored_state, [this](const pb::StoredPin& pin) {
+    if (contains(pin.digest()) && !context_.catalog.is_deleted(pin.run_id())) {
+      add_pin(pin.run_id(), pin.digest()).expiry_saved_count = pin.expiry_saved_count();
     } else {
       // The run's holders check every copy of a node that has restarted.
-      context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
+      context_.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
     }
+  });
+  for (const auto& [digest, entry] : blobs_) {
+    if (entry.pinning_run_ids.empty()) unpinned_digests_.emplace(digest);
   }
   for (const std::string& run_id : list_pinning_run_ids()) {
     if (context.catalog.has_released_checkpoints(run_id)) release_expired_pins(run_id, INT_MAX);
+    Pins& pins = pins_by_run_id_.at(run_id);
+    pins.shrink_to_fit();
+    for (const auto& [digest, pin] : pins) {
+      if (pin.expiry_saved_count > 0) recovered_digests_.emplace(digest);
+    }
   }
-  unconfirmed_pins_ = pins_by_run_id_;
-  recovered_digests_ = unpinned_digests_;
-  for (const auto& [key, saved_count] : expiry_saved_counts_) recovered_digests_.insert(key.second);
+  recovered_digests_.insert(unpinned_digests_.begin(), unpinned_digests_.end());
   // A power loss may have torn any of them. Verifying all now finds those together, and not each
   // only after the one that is computed from it.
   for (const Digest& digest : recovered_digests_) make_durable(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
     submission_pins_.erase(summary.run_id());
+    unpublished_run_ids_.erase(summary.run_id());
     if (context_.catalog.has_released_checkpoints(summary.run_id()))
       release_expired_pins(summary.run_id(), INT_MAX);
     if (summary.is_deleted()) unpin_run(summary.run_id());
@@ -52,24 +61,54 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
   });
 }
 
+const BlobTable::Entry* BlobTable::find_entry(const Digest& digest) const {
+  const auto blob = blobs_.find(digest);
+  return blob == blobs_.end() ? nullptr : &blob->second;
+}
+
+BlobTable::Entry* BlobTable::find_entry(const Digest& digest) {
+  return const_cast<Entry*>(std::as_const(*this).find_entry(digest));
+}
+
+const BlobTable::Pins& BlobTable::get_pins(const std::string& run_id) const {
+  static const Pins kNoPins;
+  const auto pins = pins_by_run_id_.find(run_id);
+  return pins == pins_by_run_id_.end() ? kNoPins : pins->second;
+}
+
+const BlobTable::Pin* BlobTable::find_pin(const std::string& run_id, const Digest& digest) const {
+  const Pins& pins = get_pins(run_id);
+  const auto pin = pins.find(digest);
+  return pin == pins.end() ? nullptr : &pin->second;
+}
+
+BlobTable::Pin& BlobTable::add_pin(const std::string& run_id, const Digest& digest) {
+  auto& [stored_run_id, pins] = *pins_by_run_id_.try_emplace(run_id).first;
+  if (pins.empty() && !context_.catalog.find(run_id)) unpublished_run_ids_.insert(run_id);
+  find_entry(digest)->pinning_run_ids.insert(&stored_run_id);
+  unpinned_digests_.erase(digest);
+  return pins[CompactDigest(digest)];
+}
+
 bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const {
   return has_pin(run_id, digest) && get_expiry_saved_count(run_id, digest) == 0;
 }
 
 int BlobTable::get_expiry_saved_count(const std::string& run_id, const Digest& digest) const {
-  const auto entry = expiry_saved_counts_.find({run_id, digest});
-  return entry == expiry_saved_counts_.end() ? 0 : entry->second;
+  const Pin* pin = find_pin(run_id, digest);
+  return pin == nullptr ? 0 : pin->expiry_saved_count;
 }
 
 bool BlobTable::has_pin(const std::string& run_id, const Digest& digest) const {
-  const auto blob = blobs_.find(digest);
-  return blob != blobs_.end() && blob->second.pinning_run_ids.contains(run_id);
+  const Entry* entry = find_entry(digest);
+  const auto pins = pins_by_run_id_.find(run_id);
+  return entry != nullptr && pins != pins_by_run_id_.end() &&
+         entry->pinning_run_ids.contains(&pins->first);
 }
 
 bool BlobTable::has_unpublished_pins() const {
-  return std::ranges::any_of(pins_by_run_id_, [&](const auto& entry) {
-    return !entry.second.empty() && !context_.catalog.find(entry.first);
-  });
+  return std::ranges::any_of(unpublished_run_ids_,
+                             [&](const std::string& run_id) { return !get_pins(run_id).empty(); });
 }
 
 void BlobTable::touch(const Digest& digest) {
@@ -129,7 +168,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   const bool was_pinned = is_pinned(run_id, digest);
   set_pin(run_id, digest, /*expiry_saved_count=*/0);
   if (was_pinned) return;
-  blobs_.at(digest).expiry_time = kDistantPast;
+  find_entry(digest)->expiry_time = kDistantPast;
   consume_upload(run_id, digest);  // A plan uploads the inputs to several nodes.
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
 }
@@ -144,15 +183,10 @@ void BlobTable::pin_until_expiry(const std::string& run_id, const Digest& digest
 void BlobTable::set_pin(const std::string& run_id, const Digest& digest, int expiry_saved_count) {
   CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
   context_.catalog.retain(run_id);
-  erase_unconfirmed_pin(run_id, digest);
-  if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second &&
-      expiry_saved_count == get_expiry_saved_count(run_id, digest)) {
-    return;
-  }
-  pins_by_run_id_[run_id].insert(digest);
-  unpinned_digests_.erase(digest);
-  expiry_saved_counts_.erase({run_id, digest});
-  if (expiry_saved_count > 0) expiry_saved_counts_[{run_id, digest}] = expiry_saved_count;
+  const bool was_pinned = has_pin(run_id, digest);
+  const Pin previous =
+      std::exchange(add_pin(run_id, digest), {expiry_saved_count, revocation_count_});
+  if (was_pinned && previous.expiry_saved_count == expiry_saved_count) return;
   for (const auto& listener : pin_listeners_) listener(run_id);
   pb::StoredPin pin;
   pin.set_run_id(run_id);
@@ -163,9 +197,9 @@ void BlobTable::set_pin(const std::string& run_id, const Digest& digest, int exp
 
 void BlobTable::release_expired_pins(const std::string& run_id, int saved_count) {
   std::vector<Digest> digests;
-  for (auto entry = expiry_saved_counts_.lower_bound({run_id, {}});
-       entry != expiry_saved_counts_.end() && entry->first.first == run_id; ++entry) {
-    if (entry->second <= saved_count) digests.push_back(entry->first.second);
+  for (const auto& [digest, pin] : get_pins(run_id)) {
+    if (pin.expiry_saved_count > 0 && pin.expiry_saved_count <= saved_count)
+      digests.emplace_back(digest);
   }
   for (const Digest& digest : digests) unpin(run_id, digest);
 }
@@ -175,8 +209,7 @@ void BlobTable::record_pin_requester(const std::string& run_id, const Digest& di
   if (context_.catalog.find(run_id)) return;
   auto& ids_by_digest = submission_pins_[run_id];
   // A recovered blob may be a copy whose pin was lost.
-  const bool is_new_pin =
-      !pins_by_run_id_[run_id].contains(digest) && !recovered_digests_.contains(digest);
+  const bool is_new_pin = !find_pin(run_id, digest) && !recovered_digests_.contains(digest);
   if (submission_id == 0) {
     ids_by_digest.erase(digest);
   } else if (is_new_pin || ids_by_digest.contains(digest)) {
@@ -192,43 +225,48 @@ void BlobTable::release_submission_pins(const std::string& run_id, uint64_t subm
     if (!submission_ids.empty()) continue;
     // A retry of the submission then need not transfer the blob again.
     if (contains(digest)) {
-      blobs_.at(digest).expiry_time = context_.runtime.get_time() + kUploadLifetime;
+      find_entry(digest)->expiry_time = context_.runtime.get_time() + kUploadLifetime;
     }
     unpin(run_id, digest);
   }
   std::erase_if(pins->second, [](const auto& entry) { return entry.second.empty(); });
   if (pins->second.empty()) submission_pins_.erase(pins);
-  if (pins_by_run_id_[run_id].empty()) pins_by_run_id_.erase(run_id);
+  if (get_pins(run_id).empty()) unpin_run(run_id);
 }
 
 bool BlobTable::is_unconfirmed(const std::string& run_id, const Digest& digest) const {
-  const auto pins = unconfirmed_pins_.find(run_id);
-  return pins != unconfirmed_pins_.end() && pins->second.contains(digest);
+  const Pin* pin = find_pin(run_id, digest);
+  return pin != nullptr && pin->confirmed_revocation_count != revocation_count_;
 }
 
 bool BlobTable::has_unconfirmed_pins(const std::string& run_id) const {
-  const auto pins = unconfirmed_pins_.find(run_id);
-  return pins != unconfirmed_pins_.end() && !pins->second.empty();
+  return std::ranges::any_of(get_pins(run_id), [&](const auto& entry) {
+    return entry.second.confirmed_revocation_count != revocation_count_;
+  });
 }
 
 std::vector<std::string> BlobTable::list_pinning_run_ids() const {
-  const auto run_ids = std::views::keys(pins_by_run_id_);
-  return {run_ids.begin(), run_ids.end()};
+  const auto keys = std::views::keys(pins_by_run_id_);
+  std::vector<std::string> run_ids(keys.begin(), keys.end());
+  std::ranges::sort(run_ids);
+  return run_ids;
 }
 
 std::set<Digest> BlobTable::list_pinned_digests(const std::string& run_id) const {
-  const auto pins = pins_by_run_id_.find(run_id);
-  return pins == pins_by_run_id_.end() ? std::set<Digest>() : pins->second;
+  std::set<Digest> digests;
+  for (const auto& [digest, pin] : get_pins(run_id)) digests.emplace_hint(digests.end(), digest);
+  return digests;
 }
 
 bool BlobTable::confirm_pin(const std::string& run_id, const Digest& digest) {
-  erase_unconfirmed_pin(run_id, digest);
+  if (is_unconfirmed(run_id, digest))
+    pins_by_run_id_.at(run_id).find(digest)->second.confirmed_revocation_count = revocation_count_;
   return has_pin(run_id, digest) && !context_.membership.get_self().is_fenced();
 }
 
 void BlobTable::revoke_confirmations() {
   context_.membership.renew_boot_id();
-  unconfirmed_pins_ = pins_by_run_id_;
+  ++revocation_count_;
 }
 
 bool BlobTable::release_unconfirmed_pin(const std::string& run_id, const Digest& digest) {
@@ -238,15 +276,7 @@ bool BlobTable::release_unconfirmed_pin(const std::string& run_id, const Digest&
 }
 
 void BlobTable::release_thinned_pin(const std::string& run_id, const Digest& digest) {
-  const auto pins = pins_by_run_id_.find(run_id);
-  if (pins != pins_by_run_id_.end() && pins->second.contains(digest)) unpin(run_id, digest);
-}
-
-void BlobTable::erase_unconfirmed_pin(const std::string& run_id, const Digest& digest) {
-  const auto pins = unconfirmed_pins_.find(run_id);
-  if (pins == unconfirmed_pins_.end()) return;
-  pins->second.erase(digest);
-  if (pins->second.empty()) unconfirmed_pins_.erase(pins);
+  if (find_pin(run_id, digest)) unpin(run_id, digest);
 }
 
 void BlobTable::watch(const Digest& digest, DeferredCall& call) {
@@ -263,7 +293,7 @@ void BlobTable::notify(const Digest& digest) {
 }
 
 void BlobTable::handle_added(const Digest& digest) {
-  const auto [blob, is_new] = blobs_.try_emplace(digest);
+  const auto [blob, is_new] = blobs_.try_emplace(CompactDigest(digest));
   if (is_new) unpinned_digests_.insert(digest);
   // The new file may have replaced a corrupt one, whose fsync does not cover it.
   Entry& entry = blob->second;
@@ -293,20 +323,21 @@ void BlobTable::handle_lost(const Digest& digest) {
   const auto blob = blobs_.find(digest);
   if (blob == blobs_.end()) return;
   context_.runtime.write_log(LogLevel::kWarning, "lost blob sha256={}", format_hex(digest));
-  for (const std::string& run_id : std::set(blob->second.pinning_run_ids)) {
+  for (const std::string& run_id : copy_run_ids(blob->second.pinning_run_ids)) {
     unpin(run_id, digest);
     has_lost_pin_ = true;
   }
-  blobs_.erase(digest);
+  blobs_.erase(blob);
   unpinned_digests_.erase(digest);
   notify(digest);
 }
 
 void BlobTable::handle_unreadable(const Digest& digest) {
-  const auto blob = blobs_.extract(digest);
-  if (!blob) return;
+  const auto blob = blobs_.find(digest);
+  if (blob == blobs_.end()) return;
+  std::set<std::string> run_ids = copy_run_ids(blob->second.pinning_run_ids);
+  blobs_.erase(blob);
   unpinned_digests_.erase(digest);
-  std::set<std::string>& run_ids = blob.mapped().pinning_run_ids;
   has_lost_pin_ |= !run_ids.empty();
   if (run_ids.empty() && !is_unreadable(digest) && !recovered_digests_.contains(digest)) {
     context_.runtime.get_environment().remove_blob(digest);
@@ -352,7 +383,8 @@ void BlobTable::touch_uploads() {
 }
 
 bool BlobTable::remove_if_expired(const Digest& digest) {
-  const Entry& entry = blobs_.at(digest);
+  const auto blob = blobs_.find(digest);
+  const Entry& entry = blob->second;
   // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
   if (context_.runtime.get_time() < entry.expiry_time || entry.durability == Durability::kSyncing ||
       is_cached(digest)) {
@@ -360,7 +392,7 @@ bool BlobTable::remove_if_expired(const Digest& digest) {
   }
   CHECK(entry.pinning_run_ids.empty(), "pinned blob sha256={} has expired", format_hex(digest));
   context_.runtime.get_environment().remove_blob(digest);
-  blobs_.erase(digest);
+  blobs_.erase(blob);
   return true;
 }
 
@@ -382,24 +414,25 @@ void BlobTable::remove_expired_blobs() {
 
 void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
   context_.metadata.erase(get_pin_key(run_id, digest));
-  pins_by_run_id_[run_id].erase(digest);
-  expiry_saved_counts_.erase({run_id, digest});
-  erase_unconfirmed_pin(run_id, digest);
+  auto& [stored_run_id, run_pins] = *pins_by_run_id_.try_emplace(run_id).first;
+  if (const auto pin = run_pins.find(digest); pin != run_pins.end()) run_pins.erase(pin);
   if (const auto pins = suspended_pins_.find(digest);
       pins != suspended_pins_.end() && pins->second.erase(run_id) > 0 && pins->second.empty()) {
     suspended_pins_.erase(pins);
     if (!contains(digest)) context_.runtime.get_environment().remove_blob(digest);
   }
   if (!contains(digest)) return;
-  std::set<std::string>& run_ids = blobs_.at(digest).pinning_run_ids;
-  run_ids.erase(run_id);
+  auto& run_ids = find_entry(digest)->pinning_run_ids;
+  run_ids.erase(&stored_run_id);
   if (!run_ids.empty()) return;
   unpinned_digests_.insert(digest);
   touch(digest);
 }
 
 void BlobTable::unpin_run(const std::string& run_id) {
-  for (const Digest& digest : std::set(pins_by_run_id_[run_id])) unpin(run_id, digest);
+  const Pins& pins = get_pins(run_id);
+  while (!pins.empty()) unpin(run_id, Digest(pins.rbegin()->first));
+  unpublished_run_ids_.erase(run_id);
   pins_by_run_id_.erase(run_id);
 }
 

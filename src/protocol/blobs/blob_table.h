@@ -1,17 +1,20 @@
 // Which blobs this node has, which are durable, and which it must keep.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 #include <string>
 #include <unordered_map>
 
+#include "common/compact_digest.h"
+#include "protocol/blobs/stored_pins.h"
 #include "protocol/context/node_context.h"
 
 namespace parareal {
 
-inline constexpr const char* kPinKeyPrefix = "pin/";
-std::string get_pin_key(const std::string& run_id, const Digest& digest);
 inline constexpr Intervals kUnusedBlobLifetime{10};
 inline constexpr Duration kUploadLifetime = std::chrono::minutes(10);
 
@@ -103,14 +106,22 @@ class BlobTable {
 
  private:
   enum class Durability { kVolatile, kSyncing, kDurable };
+  // A node has one for each stored blob, and one Pin for each of their pins, so both are compact.
   struct Entry {
     Durability durability = Durability::kVolatile;
     // Of the sync in progress. An earlier one may have covered a file that has been replaced.
     uint64_t sync_id = 0;
     Instant verified_at = kDistantPast;
     Instant expiry_time = kDistantPast;  // Each new pin resets it.
-    std::set<std::string> pinning_run_ids;
+    // The keys of `pins_by_run_id_`. Their order differs between processes.
+    boost::container::small_flat_set<const std::string*, 1> pinning_run_ids;
   };
+  struct Pin {
+    int expiry_saved_count = 0;  // 0 unless the pin expires.
+    // The pin is unconfirmed unless this is `revocation_count_`.
+    uint32_t confirmed_revocation_count = 0;
+  };
+  using Pins = boost::container::flat_map<CompactDigest, Pin, CompactDigest::Less>;
   struct Upload {
     Instant expiry_time;
     std::string consuming_run_id;  // Of the latest submission since the upload, or empty.
@@ -121,6 +132,13 @@ class BlobTable {
     std::vector<std::pair<const DeferredCall*, Callback>> callbacks;
   };
 
+  const Entry* find_entry(const Digest& digest) const;
+  Entry* find_entry(const Digest& digest);
+  // Both include the suspended pins.
+  const Pins& get_pins(const std::string& run_id) const;
+  const Pin* find_pin(const std::string& run_id, const Digest& digest) const;
+  // Requires a present blob. A new pin is unconfirmed.
+  Pin& add_pin(const std::string& run_id, const Digest& digest);
   bool has_pin(const std::string& run_id, const Digest& digest) const;
   void set_pin(const std::string& run_id, const Digest& digest, int expiry_saved_count);
   void record_pin_requester(const std::string& run_id, const Digest& digest,
@@ -131,19 +149,17 @@ class BlobTable {
   bool remove_if_expired(const Digest& digest);
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
-  void erase_unconfirmed_pin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);
 
   NodeContext& context_;
-  std::unordered_map<Digest, Entry> blobs_;
+  std::unordered_map<CompactDigest, Entry, CompactDigest::Hash, CompactDigest::Equal> blobs_;
   // An index, so that a sweep does not visit the stored results.
   std::set<Digest> unpinned_digests_;
   std::map<Digest, Upload> uploads_;
   std::set<Digest> cached_digests_;
-  std::map<std::string, std::set<Digest>> pins_by_run_id_;
-  std::map<std::string, std::set<Digest>> unconfirmed_pins_;  // By run ID.
-  // By run ID and digest, for each pin that expires, including the suspended ones.
-  std::map<std::pair<std::string, Digest>, int> expiry_saved_counts_;
+  std::unordered_map<std::string, Pins> pins_by_run_id_;
+  std::set<std::string> unpublished_run_ids_;  // Those of `pins_by_run_id_` that the catalog lacks.
+  uint32_t revocation_count_ = 1;              // The start is the first revocation.
   // By run ID and digest, for each pin that only submissions have requested: all their IDs.
   std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;
   // The pinning run IDs of each unreadable blob, until it is durable again.

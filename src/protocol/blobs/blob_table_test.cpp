@@ -39,6 +39,26 @@ TEST_P(ReplacedBlobTest, BecomesDurableAlthoughTheSyncOfTheOldFileNeverEnds) {
 
 INSTANTIATE_TEST_SUITE_P(BlobTable, ReplacedBlobTest, testing::Bool());
 
+TEST(BlobTableTest, PackedPinsAreLoadedLikeTheirRows) {
+  const std::string run_id = "0123456789abcdef";
+  StoredState state;
+  for (int saved_count = 0; saved_count < 3; ++saved_count) {
+    pb::StoredPin pin;
+    pin.set_run_id(run_id);
+    pin.set_digest(state.blob_digests.emplace_back(compute_digest(std::to_string(saved_count))));
+    pin.set_expiry_saved_count(saved_count);
+    ASSERT_TRUE(pack_pin(pin.SerializeAsString(), state.metadata));
+  }
+  EXPECT_EQ(state.metadata.size(), 1);
+  TestCluster test(1, 1);
+  const BlobTable blobs(test.context, state);
+  EXPECT_TRUE(blobs.has_unpublished_pins());
+  for (int saved_count = 0; const Digest& digest : state.blob_digests) {
+    EXPECT_TRUE(blobs.has_any_pin(digest) && blobs.is_unconfirmed(run_id, digest));
+    EXPECT_EQ(blobs.get_expiry_saved_count(run_id, digest), saved_count++);
+  }
+}
+
 class UnreadablePinnedBlobTest : public testing::Test {
  protected:
   UnreadablePinnedBlobTest() {

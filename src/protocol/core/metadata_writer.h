@@ -53,14 +53,21 @@ class MetadataWriter {
   DeferredCall flush_call_;
 };
 
-// Returns the stored values whose keys start with `prefix`, skipping any that does not parse.
+// Calls `visit(Message&&)` for each stored value whose key starts with `prefix`, skipping any that
+// does not parse.
+template <typename Message>
+void visit_messages(const StoredState& state, const std::string& prefix, const auto& visit) {
+  for (auto entry = state.metadata.lower_bound(prefix);
+       entry != state.metadata.end() && entry->first.starts_with(prefix); ++entry) {
+    if (Message message; message.ParseFromString(entry->second)) visit(std::move(message));
+  }
+}
+
 template <typename Message>
 std::vector<Message> load_messages(const StoredState& state, const std::string& prefix) {
   std::vector<Message> messages;
-  for (auto entry = state.metadata.lower_bound(prefix);
-       entry != state.metadata.end() && entry->first.starts_with(prefix); ++entry) {
-    if (!messages.emplace_back().ParseFromString(entry->second)) messages.pop_back();
-  }
+  visit_messages<Message>(state, prefix,
+                          [&](Message message) { messages.push_back(std::move(message)); });
   return messages;
 }
 

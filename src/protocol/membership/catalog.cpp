@@ -35,13 +35,13 @@ bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& cur
 
 Catalog::Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state)
     : runtime_(runtime), table_(kRunKeyPrefix, metadata) {
-  for (const auto& summary : load_messages<pb::RunSummary>(stored_state, table_.get_key_prefix())) {
+  visit_messages<pb::RunSummary>(stored_state, kRunKeyPrefix, [this](const auto& summary) {
     table_.restore(summary.run_id(), summary);
-    if (has_ended(summary.run_id())) continue;
+    if (has_ended(summary.run_id())) return;
     active_run_ids_.insert(summary.run_id());
     active_storage_bytes_ += summary.storage_bytes();
     if (!summary.awaits_start()) active_table_.restore(summary.run_id(), summary);
-  }
+  });
 }
 
 bool Catalog::has_ended(const std::string& run_id) const {

@@ -35,9 +35,11 @@ bool can_unload_record(const pb::StoredRecord& stored, const pb::RunSummary* pub
   return is_active(summary) ? summary.awaits_start() : !summary.awaits_delivery();
 }
 
-bool DeferredRowFilter::operator()(const std::string& key, const MetadataRows& earlier_rows) {
+bool DeferredRowFilter::operator()(const std::string& key, const std::string& value,
+                                   MetadataRows& earlier_rows) {
   static_assert(std::string_view(kRecordKeyPrefix) < kSavedSliceKeyPrefix &&
                 std::string_view(kRunKeyPrefix) < kSavedSliceKeyPrefix);
+  if (key.starts_with(kPinKeyPrefix)) return pack_pin(value, earlier_rows);
   if (!key.starts_with(kSavedSliceKeyPrefix)) return false;
   const size_t prefix_size = std::string_view(kSavedSliceKeyPrefix).size();
   const std::string run_id = key.substr(prefix_size, key.rfind('/') - prefix_size);

@@ -14,10 +14,11 @@ namespace parareal {
 // Whether a replica with this register needs no memory while it is idle.
 bool can_unload_record(const pb::StoredRecord& stored, const pb::RunSummary* published);
 
-// Whether a starting node can do without the row `key`, given all rows with lower keys.
+// Whether a starting node can do without the row `key`, given all rows with lower keys. It adds
+// pins to those with pack_pin.
 class DeferredRowFilter {
  public:
-  bool operator()(const std::string& key, const MetadataRows& earlier_rows);
+  bool operator()(const std::string& key, const std::string& value, MetadataRows& earlier_rows);
 
  private:
   std::string run_id_;
