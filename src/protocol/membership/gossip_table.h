@@ -2,12 +2,13 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <map>
 #include <set>
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <vector>
 
 #include "protocol/core/hashing.h"
 #include "protocol/core/metadata_writer.h"
@@ -17,14 +18,17 @@ namespace parareal {
 // Entries are added to one message until they have this size.
 inline constexpr size_t kTablePageSizeBytes = size_t{256} << 10;
 
-// Keeps a hash of each bucket of keys, so that two nodes can find their differences cheaply.
+// Keeps a hash of each bucket of keys, so that two nodes can find their differences cheaply. A
+// key's bucket is given by the leading bits of its hash. The buckets are halved as the table grows,
+// so one difference transfers few entries.
 template <typename Entry>
 class GossipTable {
  public:
   using Entries = google::protobuf::RepeatedPtrField<Entry>;
   using BucketHashes = google::protobuf::RepeatedField<uint64_t>;
 
-  static constexpr int kBucketCount = 128;
+  static constexpr size_t kMinBucketCount = 128;
+  static constexpr size_t kMaxEntryCountPerBucket = 32;  // On average.
 
   GossipTable(std::string key_prefix, MetadataWriter& metadata)
       : key_prefix_(std::move(key_prefix)), metadata_(&metadata) {}
@@ -50,8 +54,10 @@ class GossipTable {
     }
     toggle_hash(key, entry, hash);
     const auto stored = entries_.insert_or_assign(key, entry).first;
-    entries_by_key_[key] = &stored->second;
-    bucket_keys_[get_bucket_index(key)].insert(stored->first);
+    if (previous) return true;
+    entries_by_key_[stored->first] = &stored->second;
+    positions_.insert(get_position(stored->first));
+    if (entries_.size() > kMaxEntryCountPerBucket * bucket_hashes_.size()) split_buckets();
     return true;
   }
 
@@ -70,7 +76,7 @@ class GossipTable {
     toggle_hash(key, *entry, hash_entry(*entry));
     if (metadata_) metadata_->erase(key_prefix_ + key);
     rumor_keys_.erase(key);
-    bucket_keys_[get_bucket_index(key)].erase(key);
+    positions_.erase(get_position(key));
     entries_by_key_.erase(key);
     entries_.erase(key);
   }
@@ -87,36 +93,58 @@ class GossipTable {
   uint64_t get_hash() const { return hash_; }
   BucketHashes get_bucket_hashes() const { return {bucket_hashes_.begin(), bucket_hashes_.end()}; }
 
-  // Appends the entries of every bucket whose hash differs from the peer's, in order of bucket and
-  // key, beginning after the key `cursor`. Returns the cursor of the next page; empty after the
-  // last page.
+  // Appends the entries of every bucket whose hash differs from the peer's, in order of their
+  // keys' hashes, beginning after the key `cursor`. Returns the cursor of the next page; empty
+  // after the last page.
   std::string collect_differences(const BucketHashes& peer_hashes, Entries& output,
                                   const std::string& cursor = {},
                                   size_t page_size_bytes = kTablePageSizeBytes) const {
-    if (peer_hashes.size() != kBucketCount) return {};
-    const int first_index = cursor.empty() ? 0 : get_bucket_index(cursor);
-    std::string last_key;
+    const size_t peer_count = peer_hashes.size();
+    if (peer_count < kMinBucketCount || !std::has_single_bit(peer_count)) return {};
+    // The tables are compared in the buckets of the smaller one.
+    std::vector<uint64_t> differences(std::min(peer_count, bucket_hashes_.size()));
+    fold_hashes(peer_hashes, differences);
+    fold_hashes(bucket_hashes_, differences);
+    const int shift = get_bucket_shift(differences.size());
+    const Position start = get_position(cursor);
+    const size_t first_index = cursor.empty() ? 0 : start.first >> shift;
+    std::string_view last_key;
     size_t size_bytes = 0;
-    for (int index = first_index; index < kBucketCount; ++index) {
-      if (bucket_hashes_[index] == peer_hashes[index]) continue;
-      const std::set<std::string_view>& keys = bucket_keys_[index];
-      for (auto key = index == first_index ? keys.upper_bound(cursor) : keys.begin();
-           key != keys.end(); ++key) {
-        if (size_bytes >= page_size_bytes) return last_key;
-        last_key = *key;
-        size_bytes += (*output.Add() = *find(last_key)).ByteSizeLong();
+    for (size_t index = first_index; index < differences.size(); ++index) {
+      if (differences[index] == 0) continue;
+      for (auto position = index == first_index && !cursor.empty()
+                               ? positions_.upper_bound(start)
+                               : positions_.lower_bound({index << shift, {}});
+           position != positions_.end() && position->first >> shift == index; ++position) {
+        if (size_bytes >= page_size_bytes) return std::string(last_key);
+        last_key = position->second;
+        size_bytes += (*output.Add() = *entries_by_key_.at(last_key)).ByteSizeLong();
       }
     }
     return {};
   }
 
  private:
+  using Position = std::pair<uint64_t, std::string_view>;  // A key's hash, and the key.
+
   static uint64_t hash_entry(const Entry& entry) { return compute_hash(entry.SerializeAsString()); }
-  static int get_bucket_index(const std::string& key) { return compute_hash(key) % kBucketCount; }
+  static Position get_position(std::string_view key) {
+    return {std::rotr(compute_hash(key), std::countr_zero(kMinBucketCount)), key};
+  }
+  static int get_bucket_shift(size_t bucket_count) { return 64 - std::countr_zero(bucket_count); }
+  static void fold_hashes(const auto& hashes, std::vector<uint64_t>& folded_hashes) {
+    const size_t stride = hashes.size() / folded_hashes.size();
+    for (size_t index = 0; const uint64_t hash : hashes) folded_hashes[index++ / stride] ^= hash;
+  }
   void toggle_hash(const std::string& key, const Entry& entry, uint64_t hash) {
     if (is_expiring_ && is_expiring_(entry)) return;
-    bucket_hashes_[get_bucket_index(key)] ^= hash;
+    bucket_hashes_[get_position(key).first >> get_bucket_shift(bucket_hashes_.size())] ^= hash;
     hash_ ^= hash;
+  }
+  void split_buckets() {
+    bucket_hashes_.assign(2 * bucket_hashes_.size(), 0);
+    hash_ = 0;
+    for (const auto& [key, entry] : entries_) toggle_hash(key, entry, hash_entry(entry));
   }
 
   std::string key_prefix_;
@@ -124,9 +152,10 @@ class GossipTable {
   bool (*is_expiring_)(const Entry&) = nullptr;
   std::map<std::string, Entry> entries_;
   // Nearly every message causes a lookup, and a tree of 1,000 strings takes ten cache misses.
-  std::unordered_map<std::string, const Entry*> entries_by_key_;
-  std::array<uint64_t, kBucketCount> bucket_hashes_{};
-  std::array<std::set<std::string_view>, kBucketCount> bucket_keys_;  // Views into `entries_`.
+  // The keys of this and `positions_` are views into `entries_`.
+  std::unordered_map<std::string_view, const Entry*> entries_by_key_;
+  std::set<Position> positions_;
+  std::vector<uint64_t> bucket_hashes_ = std::vector<uint64_t>(kMinBucketCount);
   uint64_t hash_ = 0;
   std::set<std::string> rumor_keys_;
 };

@@ -8,6 +8,9 @@ constexpr size_t kMaxAdmittedCount = 8;
 // Bounds the duration of one event, since a record without work is released at once.
 constexpr int kMaxAdmissionCountPerTick = 1024;
 constexpr int kMaxRetryCountPerTick = 4;
+// About this many records stay in memory after their use.
+constexpr size_t kMaxLoadedIdCount = 512;
+constexpr int kMaxOvertakingCount = 64;
 // Longer than kCallTimeout, so that the calls of a released record have ended.
 constexpr Intervals kProgressTimeout = kQuorumTimeout;
 
@@ -20,10 +23,18 @@ MaintenanceQueue::MaintenanceQueue(NodeContext& context, Handler handler)
 
 void MaintenanceQueue::enqueue(const std::string& run_id) {
   retrying_.ids.erase(run_id);
-  request_admission(run_id);
+  add_waiting_record(run_id);
 }
 
 void MaintenanceQueue::request_admission(const std::string& run_id) {
+  add_waiting_record(run_id);
+  if (waiting_.ids.size() <= kMaxLoadedIdCount) return;
+  if (!loaded_ids_.empty() && loaded_ids_.back() == run_id) return;
+  loaded_ids_.push_back(run_id);
+  if (loaded_ids_.size() > kMaxLoadedIdCount) loaded_ids_.pop_front();
+}
+
+void MaintenanceQueue::add_waiting_record(const std::string& run_id) {
   if (is_admitted(run_id) || retrying_.ids.contains(run_id)) return;
   waiting_.ids.insert(run_id);
   admission_call_.request();
@@ -75,6 +86,18 @@ std::string MaintenanceQueue::RoundRobinSet::take_next() {
   return last_id;
 }
 
+std::string MaintenanceQueue::take_waiting_record() {
+  while (!loaded_ids_.empty() && overtaking_count_ < kMaxOvertakingCount) {
+    const auto entry = waiting_.ids.extract(loaded_ids_.front());
+    loaded_ids_.pop_front();
+    if (!entry) continue;
+    ++overtaking_count_;
+    return entry.value();
+  }
+  overtaking_count_ = 0;
+  return waiting_.take_next();
+}
+
 void MaintenanceQueue::admit_records() {
   // One record is admitted under any load of requests.
   while (
@@ -82,7 +105,7 @@ void MaintenanceQueue::admit_records() {
       (admitted_ids_.empty() || admitted_ids_.size() + calling_ids_.size() < kMaxAdmittedCount)) {
     --remaining_admission_count_;
     if (admitted_ids_.empty()) progress_time_ = context_.runtime.get_time();
-    const std::string run_id = waiting_.take_next();
+    const std::string run_id = take_waiting_record();
     admitted_ids_.insert(run_id);
     handler_(run_id);
   }

@@ -3,6 +3,7 @@
 // with its history.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <set>
 #include <string>
@@ -20,7 +21,8 @@ class MaintenanceQueue {
 
   // Queues the record, unless it is admitted.
   void enqueue(const std::string& run_id);
-  // As enqueue, but does not advance a pending retry.
+  // As enqueue, for a record that is in memory now, but does not advance a pending retry. In a long
+  // queue it goes first: its holders then work on it together, and each loads it only once.
   void request_admission(const std::string& run_id);
   bool is_admitted(const std::string& run_id) const { return admitted_ids_.contains(run_id); }
   // Does nothing unless the record is admitted. Only a few records are retried per tick.
@@ -48,12 +50,16 @@ class MaintenanceQueue {
     std::string last_id;
   };
 
+  void add_waiting_record(const std::string& run_id);
+  std::string take_waiting_record();
   void admit_records();
 
   NodeContext& context_;
   Handler handler_;
   RoundRobinSet waiting_;
   RoundRobinSet retrying_;
+  std::deque<std::string> loaded_ids_;  // Of the latest request_admission calls, oldest first.
+  int overtaking_count_ = 0;            // Since the last admission in round-robin order.
   std::set<std::string> admitted_ids_;
   std::set<std::string> calling_ids_;
   int remaining_admission_count_ = 0;  // Until the next tick.

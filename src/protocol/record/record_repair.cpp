@@ -55,6 +55,13 @@ bool RecordRepair::has_active_copies() const {
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   const auto [slice_index, role] = key;
   const pb::SavedSlice& stored_slice = state_.get_slices()[slice_index];
+  // Each reply advances all repairs of the run, but matters to only one.
+  if (repair.kind == RepairKind::kCopy && repair.replicator->awaits_reply() &&
+      checked_view_version_ == context_.membership.get_view_version() &&
+      !context_.runtime.has_elapsed(repair.advanced_at, kTickPeriod)) {
+    return false;
+  }
+  repair.advanced_at = context_.runtime.get_time();
   // The blob's checkpoint may have expired, or its run may have been thinned.
   if (std::ranges::count(list_blob_roles(stored_slice), role) == 0) return true;
   // Another holder's change restarts the repair.

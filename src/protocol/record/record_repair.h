@@ -32,6 +32,7 @@ class RecordRepair {
     size_t failure_count = 0;  // At the last postponement.
     // While the repair is not postponed.
     Copies initial_copies{};
+    Instant advanced_at = kDistantPast;
     std::unique_ptr<SliceReplicator> replicator{};
   };
   struct SliceCheck {

@@ -255,8 +255,12 @@ void RecordReplica::advance() {
     // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
+  // Each update costs every holder a call and an fsync, so a dormant run's new copies share one.
+  const bool is_batching = is_dormant() && repair_.has_active_copies() &&
+                           !context_.runtime.has_elapsed(peers_updated_at_, kTickPeriod);
+  if (!is_batching) peers_updated_at_ = context_.runtime.get_time();
   const BackgroundSync background =
-      is_acting ? BackgroundSync::kUpdatePeers : BackgroundSync::kCatchUp;
+      is_acting && !is_batching ? BackgroundSync::kUpdatePeers : BackgroundSync::kCatchUp;
   sync_.advance(may_maintain ? background : BackgroundSync::kNone);
   update_schedule(is_acting);
 }

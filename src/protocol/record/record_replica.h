@@ -121,6 +121,7 @@ class RecordReplica {
   // Such copies have outlasted an earlier admission, and continue without one.
   bool was_copying_at_admission_ = false;
   uint64_t observed_change_count_ = 0;
+  Instant peers_updated_at_ = kDistantPast;
 
   std::vector<RecordSync::ConfirmationHandler> batched_handlers_;
   std::vector<pb::SavedSlice> batched_slices_;

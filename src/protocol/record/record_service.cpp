@@ -45,8 +45,8 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
                              BlobRestorer& copies, RunQueue& queue, const StoredState& stored_state)
     : context_(context), blobs_(blobs), copies_(copies), queue_(queue) {
   erase_orphaned_slices(context.metadata, stored_state);
-  for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
-    if (!is_valid_register(stored.decided(), stored.decided().summary().run_id())) continue;
+  visit_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix, [&](pb::StoredRecord stored) {
+    if (!is_valid_register(stored.decided(), stored.decided().summary().run_id())) return;
     if (stored.is_unverified()) {
       verifier_.add_record(stored, stored_state);
     } else if (const std::string& run_id = stored.decided().summary().run_id();
@@ -55,7 +55,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     } else {
       load_replica(std::move(stored), stored_state);
     }
-  }
+  });
   const auto set_handler = [&](pb::Envelope::BodyCase body_case, auto method) {
     const auto handle_message = [this, method](const pb::Envelope& message) {
       // Until the catalog is merged, a run may exist or be deleted without this node knowing.
@@ -84,6 +84,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     if (lacks_register(run_id)) return request_register(run_id);
     if (!replicas_.contains(run_id)) return;
     maintenance_.enqueue(run_id);
+    maintenance_.request_admission(run_id);
     if (!context_.catalog.is_dormant(run_id)) ticks_.resume(run_id);
   });
   for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {

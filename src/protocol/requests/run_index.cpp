@@ -15,12 +15,6 @@ namespace {
 // The submission time and the run ID.
 using SortKey = std::pair<int64_t, std::string_view>;
 
-struct Row {
-  SortKey key;
-  const pb::RunSummary* summary;
-  const pb::RunIndexEntry* entry;
-};
-
 std::optional<SortKey> parse_cursor(std::string_view cursor) {
   int64_t time_ms = 0;
   const auto [end, error] = std::from_chars(cursor.data(), cursor.data() + cursor.size(), time_ms);
@@ -57,9 +51,8 @@ bool is_record_lost(const Membership& membership, const pb::RunSummary& summary)
                              [&](const auto& holder) { return membership.is_retired(holder); });
 }
 
-pb::RunStatus make_brief_status(const Membership& membership, const Row& row) {
-  const pb::RunSummary& summary = *row.summary;
-  const pb::RunIndexEntry& entry = *row.entry;
+pb::RunStatus make_brief_status(const Membership& membership, const pb::RunSummary& summary,
+                                const pb::RunIndexEntry& entry) {
   pb::RunStatus status;
   status.set_run_id(summary.run_id());
   status.set_name(entry.name());
@@ -89,48 +82,86 @@ Result<void> check_list_cursor(const std::string& cursor) {
                     "cursor=\"{:.80}\" is invalid; expected the next_cursor of a list", cursor);
 }
 
-template <typename Function>
-void RunIndex::visit_summaries(const pb::ClientRequest::ListRuns& request, Function visit) const {
+RunIndex::RunIndex(NodeContext& context, RunQueue& queue) : context_(context), queue_(queue) {
+  context.catalog.add_summary_listener(
+      [this](const pb::RunSummary& summary) { update_row(summary.run_id()); });
+}
+
+RunIndex::Row RunIndex::make_row(const pb::RunSummary& summary) const {
+  const auto added =
+      summary.has_index_entry() ? added_entries_.end() : added_entries_.find(summary.run_id());
+  const pb::RunIndexEntry& entry =
+      added == added_entries_.end() ? summary.index_entry() : added->second;
+  return {.key = {entry.submitted_at_ms(), summary.run_id()},
+          .summary = &summary,
+          .entry = &entry,
+          .state_name = is_record_lost(context_.membership, summary)
+                            ? "failed"
+                            : get_state_name(summary, entry),
+          .is_indexed = summary.has_index_entry() || added != added_entries_.end()};
+}
+
+void RunIndex::update_row(const std::string& run_id) {
+  if (roster_view_version_ != context_.membership.get_roster_view_version()) return;
+  const pb::RunSummary& summary = *context_.catalog.find(run_id);
+  if (const auto index = row_indexes_.extract(&summary)) {
+    rows_[index.mapped()] = rows_.back();
+    rows_.pop_back();
+    if (index.mapped() < rows_.size())
+      row_indexes_.at(rows_[index.mapped()].summary) = index.mapped();
+  }
+  if (summary.is_deleted() || summary.is_data_set()) return;
+  row_indexes_[&summary] = rows_.size();
+  rows_.push_back(make_row(summary));
+}
+
+const std::vector<RunIndex::Row>& RunIndex::list_rows(const pb::ClientRequest::ListRuns& request,
+                                                      std::vector<Row>& buffer) {
   Catalog& catalog = context_.catalog;
   if (request.omit_ended_runs()) {
-    for (const std::string& run_id : catalog.get_active_run_ids()) visit(*catalog.find(run_id));
-    return;
+    for (const std::string& run_id : catalog.get_active_run_ids())
+      buffer.push_back(make_row(*catalog.find(run_id)));
+    return buffer;
   }
   const std::string& prefix = request.filter().run_id_prefix();
   const auto& summaries = catalog.get_table().get_entries();
+  // Only a compute node erases summaries.
+  if (prefix.empty() && !request.lists_data_sets() && !context_.runtime.is_compute_node()) {
+    const uint64_t version = context_.membership.get_roster_view_version();
+    if (std::exchange(roster_view_version_, version) == version) return rows_;
+    rows_.clear();
+    row_indexes_.clear();
+    for (const auto& [run_id, summary] : summaries) update_row(run_id);
+    return rows_;
+  }
   for (auto item = summaries.lower_bound(prefix);
        item != summaries.end() && item->first.starts_with(prefix); ++item) {
     const pb::RunSummary& summary = item->second;
-    if (!summary.is_deleted() && summary.is_data_set() == request.lists_data_sets()) visit(summary);
+    if (!summary.is_deleted() && summary.is_data_set() == request.lists_data_sets())
+      buffer.push_back(make_row(summary));
   }
+  return buffer;
 }
 
-std::vector<std::string> RunIndex::list_unindexed_runs(
-    const pb::ClientRequest::ListRuns& request) const {
+std::vector<std::string> RunIndex::list_unindexed_runs(const pb::ClientRequest::ListRuns& request) {
   std::vector<std::string> run_ids;
-  visit_summaries(request, [&](const pb::RunSummary& summary) {
-    if (!summary.has_index_entry() && !added_entries_.contains(summary.run_id()))
-      run_ids.push_back(summary.run_id());
-  });
+  std::vector<Row> buffer;
+  for (const Row& row : list_rows(request, buffer)) {
+    if (!row.is_indexed) run_ids.push_back(row.summary->run_id());
+  }
   return run_ids;
 }
 
 void RunIndex::add_entry(const pb::RunStatus& status) {
   const pb::RunSummary* summary = context_.catalog.find(status.run_id());
-  if (status.has_index_entry() && summary != nullptr && !summary->has_index_entry())
-    added_entries_[status.run_id()] = status.index_entry();
-}
-
-const pb::RunIndexEntry& RunIndex::get_entry(const pb::RunSummary& summary) const {
-  if (summary.has_index_entry()) return summary.index_entry();
-  const auto added = added_entries_.find(summary.run_id());
-  return added == added_entries_.end() ? summary.index_entry() : added->second;
+  if (!status.has_index_entry() || summary == nullptr || summary->has_index_entry()) return;
+  added_entries_[status.run_id()] = status.index_entry();
+  update_row(status.run_id());
 }
 
 void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
                            const std::map<std::string, pb::RunStatus>& read_statuses,
                            pb::ClientResponse& response) {
-  const Membership& membership = context_.membership;
   *response.mutable_queue() = queue_.get_status();
   const std::vector<std::string> first_runs = queue_.list_first_runs(request.max_queued_count());
   const std::set<std::string_view> first_ids(first_runs.begin(), first_runs.end());
@@ -139,30 +170,35 @@ void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
   };
   const std::optional<SortKey> cursor = parse_cursor(request.cursor());
 
-  std::vector<Row> rows;
+  pb::RunFilter entry_filter = request.filter();
+  entry_filter.clear_states();
+  const bool has_entry_filter = entry_filter.ByteSizeLong() > 0;
+
+  std::vector<const Row*> rows;
   std::map<std::string_view, int> state_counts;
   OmittedGroups omitted_groups;
-  const auto add_row = [&](const pb::RunSummary& summary) {
-    const pb::RunIndexEntry& entry = get_entry(summary);
-    if (!matches_filter(request.filter(), summary.run_id(), entry)) return;
-    const std::string_view state =
-        is_record_lost(membership, summary) ? "failed" : get_state_name(summary, entry);
-    if (!matches_state(request.filter(), state)) return;
-    ++state_counts[state];
-    if (request.has_max_queued_count() && awaits_queue(summary) &&
-        !first_ids.contains(summary.run_id())) {
-      if (!is_held(summary)) add_omitted_run(summary, entry, omitted_groups);
+  const auto add_row = [&](const Row& row) {
+    if (!matches_state(request.filter(), row.state_name) ||
+        (has_entry_filter && !matches_filter(entry_filter, row.summary->run_id(), *row.entry))) {
       return;
     }
-    const SortKey key(entry.submitted_at_ms(), summary.run_id());
-    if (!cursor || precedes(*cursor, key)) rows.push_back({key, &summary, &entry});
+    ++state_counts[row.state_name];
+    if (request.has_max_queued_count() && awaits_queue(*row.summary) &&
+        !first_ids.contains(row.key.second)) {
+      if (!is_held(*row.summary)) add_omitted_run(*row.summary, *row.entry, omitted_groups);
+      return;
+    }
+    if (!cursor || precedes(*cursor, row.key)) rows.push_back(&row);
   };
-  visit_summaries(request, add_row);
+  std::vector<Row> buffer;
+  std::ranges::for_each(list_rows(request, buffer), add_row);
   std::deque<pb::RunSummary> unpublished_summaries;
+  std::deque<Row> unpublished_rows;
   for (const auto& [run_id, status] : read_statuses) {
     if (context_.catalog.find(run_id)) continue;
     const pb::RunSummary& summary = unpublished_summaries.emplace_back(make_summary(status));
-    if (!request.omit_ended_runs() || is_active(summary)) add_row(summary);
+    if (!request.omit_ended_runs() || is_active(summary))
+      add_row(unpublished_rows.emplace_back(make_row(summary)));
   }
   for (const auto& [key, group] : omitted_groups)
     *response.mutable_queue()->add_omitted_groups() = group;
@@ -174,12 +210,13 @@ void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
                                 : std::ssize(rows);
   std::ranges::partial_sort(rows, rows.begin() + row_count, precedes, &Row::key);
   if (row_count < std::ssize(rows)) {
-    const auto& [time_ms, run_id] = rows[row_count - 1].key;
+    const auto& [time_ms, run_id] = rows[row_count - 1]->key;
     response.set_next_cursor(fmt::format("{}-{}", time_ms, run_id));
   }
   rows.resize(row_count);
-  for (const Row& row : rows) {
-    pb::RunStatus& status = *response.add_runs() = make_brief_status(membership, row);
+  for (const Row* row : rows) {
+    pb::RunStatus& status = *response.add_runs() =
+        make_brief_status(context_.membership, *row->summary, *row->entry);
     queue_.describe_position(status);
   }
 }

@@ -285,12 +285,14 @@ void SliceReplicator::verify_untrusted_copies(BlobRole role) {
 void SliceReplicator::request_copy(BlobRole role, const std::string& name,
                                    const pb::CopyRequest& request) {
   Progress& progress = progress_[role];
+  awaits_reply_ = true;
   if (!progress.called_names.insert(name).second) return;
   pb::Envelope message = make_envelope(run_id_);
   *message.mutable_copy_request() = request;
   if (saved_count_ > 0) message.mutable_progress()->set_saved_count(saved_count_);
   const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
+    awaits_reply_ = false;
     change_call_.request();
     if (reply && reply->copy_result().is_in_progress()) {
       if (is_large_blob(get_blob(slice_, role).size_bytes()))

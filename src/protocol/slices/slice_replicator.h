@@ -80,6 +80,8 @@ class SliceReplicator {
   bool has_advancing_copy() const {
     return !context_.runtime.has_elapsed(advanced_at_, kCallTimeout);
   }
+  // Whether a request is outstanding, and none has ended since the last `advance`.
+  bool awaits_reply() const { return awaits_reply_; }
   const pb::SavedSlice& get_slice() const { return slice_; }
 
  private:
@@ -109,6 +111,7 @@ class SliceReplicator {
   std::map<BlobRole, Progress> progress_;
   pb::CopyRequest regeneration_fields_;
   int saved_count_ = 0;
+  bool awaits_reply_ = false;
   Instant advanced_at_ = kDistantPast;
   std::set<std::string> source_names_;
   CallbackGuard guard_;
