@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "common/file.h"
@@ -71,9 +72,19 @@ void remove_scratch_directory(const fs::path& directory) {
 }
 
 void remove_scratch_directories(const fs::path& prefix) {
-  for (const fs::path& parent : {prefix.parent_path(), fs::path(kSharedMemoryRoot)}) {
+  remove_scratch_directories(std::vector{prefix});
+}
+
+void remove_scratch_directories(const std::vector<fs::path>& prefixes) {
+  if (prefixes.empty()) return;
+  std::vector<std::string> name_prefixes;
+  name_prefixes.reserve(prefixes.size());
+  for (const fs::path& prefix : prefixes) name_prefixes.push_back(prefix.filename());
+  for (const fs::path& parent : {prefixes.front().parent_path(), fs::path(kSharedMemoryRoot)}) {
     visit_entries(parent, [&](const fs::path& path) {
-      if (path.filename().string().starts_with(prefix.filename().string()))
+      const std::string name = path.filename();
+      if (std::ranges::any_of(name_prefixes,
+                              [&](const std::string& prefix) { return name.starts_with(prefix); }))
         remove_own_directory(path);
     });
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "common/result.h"
 
@@ -22,5 +23,7 @@ void remove_own_directory(const std::filesystem::path& path);
 // Both remove the shared memory too, and skip another user's directories.
 void remove_scratch_directory(const std::filesystem::path& directory);
 void remove_scratch_directories(const std::filesystem::path& prefix);
+// For several prefixes with one parent, which is read only once.
+void remove_scratch_directories(const std::vector<std::filesystem::path>& prefixes);
 
 }  // namespace parareal

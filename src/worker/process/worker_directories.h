@@ -3,6 +3,7 @@
 
 #include <boost/asio/any_io_executor.hpp>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -25,12 +26,15 @@ class WorkerDirectories {
 
   // Returns an unused argument for set_scratch_prefix.
   std::filesystem::path make_path() const;
-  // Removes the directories of that prefix later, on the file executor.
+  // Removes the directories of that prefix later, on the file executor, which must be one thread.
   void request_removal(std::filesystem::path prefix) const;
 
  private:
+  struct RemovalQueue;
+
   const std::filesystem::path node_prefix_;
   const boost::asio::any_io_executor file_executor_;
+  const std::shared_ptr<RemovalQueue> removals_;  // Used on the file executor only.
 };
 
 }  // namespace parareal
