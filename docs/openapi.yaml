@@ -948,7 +948,7 @@ paths:
     get:
       operationId: getClusterMetrics
       x-access: viewer
-      summary: Metrics of the whole cluster. It lists all runs, so scrape it from one or two nodes.
+      summary: Metrics of the whole cluster. It reads the records of all active runs and of up to 2,000 ended ones, so scrape it from one or two nodes.
       responses:
         "200":
           description: The metrics.

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "api/ended_run_survey.h"
 #include "api/job_validator.h"
 #include "api/message.h"
 #include "api/model_attacher.h"
@@ -30,6 +31,7 @@ struct Service {
   JobValidator validator{backend};
   PredecessorReader predecessors{backend};
   ModelAttacher attacher{backend};
+  EndedRunSurvey ended_runs{backend};
   ServerStatistics statistics{};
 };
 

@@ -90,34 +90,19 @@ void add_server_metrics(MetricWriter& writer, const Service& service) {
                     service.validator.get_batch_count());
 }
 
-void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
-  CountsByLabel run_counts{{"queued", 0}, {"running", 0},   {"complete", 0},
-                           {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
-  int64_t degraded_slice_count = 0;
-  int64_t degraded_input_count = 0;
-  int64_t degraded_record_count = 0;
-  int64_t remaining_slice_count = 0;
-  int stalled_run_count = 0;
-  for (const pb::RunStatus& run : list.runs()) {
-    ++run_counts[format_run_state(run)];
-    degraded_slice_count += run.degraded_slice_count();
-    degraded_input_count += run.degraded_input_count();
-    degraded_record_count += run.retired_holder_count() > 0;
-    stalled_run_count += !run.stall_cause().empty();
-    if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
-  }
-  writer.add_samples("cluster_runs", "Runs, by state.", "state", run_counts);
+void add_run_metrics(MetricWriter& writer, const RunTotals& totals) {
+  writer.add_samples("cluster_runs", "Runs, by state.", "state", totals.run_counts);
   writer.add_sample("cluster_stalled_runs", "Active runs whose status has a stall_cause.",
-                    stalled_run_count);
+                    totals.stalled_run_count);
   writer.add_sample("cluster_remaining_slices", "Unsaved slices of active runs.",
-                    remaining_slice_count);
+                    totals.remaining_slice_count);
   writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",
-                    degraded_slice_count);
+                    totals.degraded_slice_count);
   writer.add_sample("cluster_degraded_inputs",
                     "Inputs with live copies in fewer than two failure domains.",
-                    degraded_input_count);
+                    totals.degraded_input_count);
   writer.add_sample("cluster_degraded_records", "Runs whose record has holders on retired disks.",
-                    degraded_record_count);
+                    totals.degraded_record_count);
 }
 
 void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast) {
@@ -156,15 +141,23 @@ Result<void> get_node_metrics(Service& service, const Request& /*request*/,
 
 Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
                                  const Responder& respond) {
-  const auto handle_list = [&service, respond](const pb::ClientResponse& list) {
+  const auto handle_list = [&service, respond](RunTotals totals, const pb::ClientResponse& list) {
+    for (const pb::RunStatus& run : list.runs()) totals.add_run(run);
     MetricWriter writer;
-    add_run_metrics(writer, list);
+    add_run_metrics(writer, totals);
     add_forecast_metrics(writer, service.workload.predict_finish_times());
     writer.add_sample("cluster_demand_slots", "Solve slots that the active runs can use.",
                       service.workload.estimate_demand().usable_slot_count);
     respond(writer.make_response());
   };
-  service.workload.list_runs({}, forward_errors<pb::ClientResponse>(respond, handle_list));
+  // In this order, a run that ends meanwhile is not counted twice.
+  const auto handle_totals = [&service, respond, handle_list](const RunTotals& totals) {
+    pb::ClientRequest::ListRuns options;
+    options.set_omit_ended_runs(true);
+    service.workload.list_runs(
+        options, forward_errors<pb::ClientResponse>(respond, std::bind_front(handle_list, totals)));
+  };
+  service.ended_runs.update_totals(forward_errors<RunTotals>(respond, handle_totals));
   return {};
 }
 

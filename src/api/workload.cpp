@@ -17,6 +17,8 @@ namespace {
 constexpr std::chrono::seconds kSubmissionTime{1};
 constexpr std::chrono::seconds kNewRunSampleTimeout{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
+// A listing of many runs is slow, so it starts in the background before a request has to await it.
+constexpr std::chrono::seconds kEarlyRefreshAge{6};
 constexpr std::chrono::seconds kSampleTimeout{3};
 // The cache has the started runs, and this many from the head of the queue.
 constexpr int kCachedQueuedCount = 64;
@@ -113,7 +115,11 @@ void Workload::list_active_runs(Callback<pb::ClientResponse> callback) {
 
 void Workload::refresh_cache(const std::function<void()>& callback, std::chrono::seconds max_age) {
   if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < max_age) {
-    return callback();
+    const bool is_due = active_runs_.size() > kMaxFreshForecastRunCount &&
+                        std::chrono::steady_clock::now() - *last_listing_time_ >= kEarlyRefreshAge;
+    callback();
+    if (is_due) load_run_list(make_active_run_options(), [](const auto&) {});
+    return;
   }
   load_run_list(make_active_run_options(), [finish = add_timeout(kRefreshTimeout, callback)](
                                                const Result<pb::ClientResponse>&) { finish(); });
