@@ -419,14 +419,16 @@ class StateLayout:
         return {name: copy[self._ranges[name]].reshape(self._shapes[name]) for name in names}
 
     def store_state(self, state: object, names: Sequence[str], values: Values) -> None:
-        if not isinstance(state, Mapping) or state.keys() != set(names):
+        if not isinstance(state, (dict, Mapping)) or state.keys() != set(names):
             actual = list(state) if isinstance(state, Mapping) else type(state).__name__
             raise TypeError(f"the model returned {actual}; expected a dict of {list(names)}")
         for name in names:
             array, shape = np.asarray(state[name]), self._shapes[name]
             if array.shape != shape:
                 raise ValueError(f"{name!r} has shape={array.shape}; expected {shape}")
-            np.copyto(values[self._ranges[name]].reshape(shape), array, casting="safe")
+            if array.dtype != values.dtype:
+                array = array.astype(values.dtype, casting="safe")
+            values[self._ranges[name]].reshape(shape)[...] = array
 
 
 def find_tiled_shape(variables: Sequence[Field]) -> tuple[int, ...]:

@@ -37,13 +37,23 @@ double compute_max_magnitude(std::span<const double> values) {
   return find_max_magnitude(values.size(), [=](size_t index) { return values[index]; });
 }
 
+// The compiler vectorizes neither an early exit nor a reduction of comparisons.
+static bool contains_values(ValueRange range, std::span<const double> values) {
+  using Pair [[gnu::vector_size(2 * sizeof(double))]] = double;
+  const auto contains = [range](Pair pair) {
+    return (pair >= range.minimum) & (pair <= range.maximum);
+  };
+  decltype(contains(Pair{})) mask{-1, -1};
+  for (size_t index = 0; index + 1 < values.size(); index += 2)
+    mask &= contains(Pair{values[index], values[index + 1]});
+  if (values.size() % 2 == 1) mask &= contains(Pair{values.back(), values.back()});
+  return (mask[0] & mask[1]) != 0;
+}
+
 bool is_within_range(std::span<const double> state, ValueRange range) {
   bool is_within = true;
   visit_value_ranges(state.size(), [&](size_t first_index, size_t count) {
-    is_within =
-        is_within && std::ranges::all_of(state.subspan(first_index, count), [range](double value) {
-          return value >= range.minimum && value <= range.maximum;
-        });
+    is_within = is_within && contains_values(range, state.subspan(first_index, count));
   });
   return is_within;
 }
