@@ -20,6 +20,10 @@ class ClientConfig:
     tls_context: ssl.SSLContext
     cluster_id: str | None
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A pickle has the path only, so that it does not disclose the token."""
+        return read_config, (self.path,)
+
 
 def read_config(path: str | os.PathLike[str] | None) -> ClientConfig:
     """Reads `path`, or else the file that PARAREAL_CONFIG names."""

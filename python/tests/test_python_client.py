@@ -1,5 +1,6 @@
 """The package against a real cluster, with the executable's serial solve as the oracle."""
 
+import pickle
 import shutil
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from support.harness import (
     REPOSITORY,
     SLOW_JOB,
     SMALL_JOB,
+    TIMEOUT_S,
     compute_digests,
     read_state,
     wait_until,
@@ -27,6 +29,25 @@ pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
 @pytest.fixture
 def python_client(cluster):
     return parareal.Client(cluster.config_path, executable=EXECUTABLE)
+
+
+def test_pickled_handles_work_in_another_process_and_omit_the_token(python_client, cluster):
+    run = python_client.submit_job(SMALL_JOB)
+    ensemble = python_client.submit_ensemble(
+        SMALL_JOB | {"ensemble": {"values": {"model.seed": [1, 2]}}}
+    )
+    content = pickle.dumps((python_client, run, ensemble))
+    assert (cluster.config_path.parent / "token").read_bytes().strip() not in content
+    script = (
+        f"import pickle, sys; sys.path[:] = {sys.path!r}\n"
+        "client, run, ensemble = pickle.load(sys.stdin.buffer)\n"
+        "runs = [client.get_run(run.run_id), run, *ensemble]\n"
+        "print(ensemble.ensemble_id, *(run.wait_until_complete().state for run in runs))"
+    )
+    output = subprocess.check_output(
+        [sys.executable, "-c", script], input=content, timeout=TIMEOUT_S
+    )
+    assert output.decode().split() == [ensemble.ensemble_id, *4 * ["complete"]]
 
 
 def test_slices_arrive_in_order_and_within_their_bounds(python_client, client, make_job, tmp_path):
