@@ -21,3 +21,6 @@ target_link_libraries(host_benchmark PRIVATE parareal_worker parareal_bundle_pac
 target_compile_definitions(host_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>"
                            UNEVEN_PATH="$<TARGET_FILE:uneven_model>")
 add_dependencies(host_benchmark uneven_model)
+
+add_executable(clone_runs clone_runs_main.cpp)
+target_link_libraries(clone_runs PRIVATE parareal_daemon)
