@@ -273,7 +273,8 @@ class Daemon {
 
   Result<void> start_transport() {
     TransportOptions options{.advertised_address = config_.node.address,
-                             .join_settings = format_join_settings(config_)};
+                             .join_settings = format_join_settings(config_),
+                             .has_shared_memory_links = config_.has_shared_memory_links};
     // A long heartbeat interval declares a slow network or an overloaded host.
     const auto scale =
         std::max(1.0, config_.node.heartbeat_interval / std::chrono::duration<double>(1));

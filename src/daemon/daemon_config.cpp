@@ -168,6 +168,7 @@ Result<DaemonConfig> make_daemon_config(const nlohmann::json& keys,
   config.node.cpu_class = reader.get_text("cpu_class", kMaxCpuClassSizeBytes, detect_cpu_class());
   if (config.node.cpu_class.empty()) reader.refuse_value("cpu_class", "a non-empty string");
   config.allows_job_code = reader.get_boolean("allow_job_code", false);
+  config.has_shared_memory_links = reader.get_boolean("shared_memory_links", false);
   config.isolation = static_cast<pb::Isolation>(
       reader.get_choice("isolation", kIsolationNames, pb::ISOLATION_NAMESPACE));
   config.log_level = static_cast<LogLevel>(

@@ -34,6 +34,9 @@ struct DaemonConfig {
   double disk_share = 1;
   double idle_timeout_s = 0;  // 0 for none.
   bool allows_job_code = false;
+  // Saves the encryption and compression of halos between the nodes of one host. Off by default,
+  // because it trusts the user ID instead of the cluster's key; see journal/native-gangs.md.
+  bool has_shared_memory_links = false;
   pb::Isolation isolation = pb::ISOLATION_NAMESPACE;
   LogLevel log_level = LogLevel::kInfo;
 };

@@ -31,7 +31,8 @@ struct TransportOptions {
   // Per peer. Past them, new messages and transfers are dropped.
   size_t max_queued_message_bytes = 2 * kMaxMessageSizeBytes;
   size_t max_queued_blob_count = 8192;
-  std::string join_settings{};  // The answer on the settings channel.
+  std::string join_settings{};           // The answer on the settings channel.
+  bool has_shared_memory_links = false;  // See local_gang_connection.h.
 };
 
 struct TransportHandlers {
@@ -41,7 +42,7 @@ struct TransportHandlers {
   std::function<void(BlobHandle blob)> handle_blob_received;
   // Called on either thread.
   std::function<void(LogLevel level, std::string_view message)> write_log;
-  // Called on the event loop. `socket` is not authenticated. If it is empty, gangs are refused.
+  // Called on the event loop. A TCP `socket` is not authenticated. If empty, gangs are refused.
   std::function<void(uint64_t member_id, FileDescriptor socket)> handle_gang_connection{};
 };
 

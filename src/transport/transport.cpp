@@ -11,6 +11,7 @@
 #include "transport/blob_sender.h"
 #include "transport/bulk_probe.h"
 #include "transport/gang_connection.h"
+#include "transport/local_gang_connection.h"
 #include "transport/message_links.h"
 #include "transport/settings_channel.h"
 
@@ -30,6 +31,7 @@ class TlsTransport final : public Transport {
         message_links_(acceptor_.get_executor(), context),
         blob_sender_(transfer_loop.get_executor(), context) {
     asio::co_spawn(acceptor_.get_executor(), accept_connections(), propagate_exception);
+    if (context.options.has_shared_memory_links) start_local_gang_listener();
   }
 
   uint16_t get_port() const override { return acceptor_.local_endpoint().port(); }
@@ -60,8 +62,23 @@ class TlsTransport final : public Transport {
   }
 
  private:
+  void start_local_gang_listener() {
+    auto listener = open_local_gang_listener(context_.options.advertised_address);
+    if (!listener) {
+      return context_.handlers.write_log(
+          LogLevel::kWarning, "gang links to this node use TCP: " + listener.error().message);
+    }
+    asio::co_spawn(acceptor_.get_executor(),
+                   accept_local_gang_connections(context_, *std::move(listener)),
+                   propagate_exception);
+  }
+
   asio::awaitable<void> deliver_gang_connection(std::string address, uint64_t member_id,
                                                 SocketHandler handle_socket) {
+    if (context_.options.has_shared_memory_links) {
+      if (auto socket = open_local_gang_connection(address, member_id))
+        co_return handle_socket(*std::move(socket));
+    }
     try {
       FileDescriptor socket = co_await open_gang_connection(context_, address, member_id);
       handle_socket(std::move(socket));

@@ -33,7 +33,7 @@ class Transport {
   virtual void send_message(const std::string& address, std::string_view message) = 0;
   virtual void send_bulk_probe(const std::string& address, std::string message) = 0;
   virtual void send_blob(const std::string& address, BlobHandle blob) = 0;
-  // Opens a TCP connection to a gang member. Calls `handle_socket` on the event loop.
+  // Opens a TCP or local connection to a gang member. Calls `handle_socket` on the event loop.
   virtual void connect_to_member(const std::string& address, uint64_t member_id,
                                  SocketHandler handle_socket) = 0;
 };

@@ -110,6 +110,32 @@ def test_result_does_not_depend_on_max_gang_size(start_cluster, make_job, tmp_pa
     assert sum_metric(cluster, "gang_busy_seconds_total") > 15
 
 
+@pytest.mark.parametrize("has_shared_memory_links", [False, True], ids=["tls", "shared-memory"])
+def test_links_between_nodes_follow_the_setting(
+    start_cluster, make_job, tmp_path, has_shared_memory_links
+):
+    cluster = start_cluster(2)
+    cluster.stop_nodes()
+    cluster.configure_node(0, shared_memory_links=True)
+    cluster.configure_node(1, shared_memory_links=has_shared_memory_links)
+    cluster.start_nodes()
+    job_path = make_job(**GANG_JOB, cost=make_cost(4))
+    expected_digests = compute_serial_digests(job_path, tmp_path / "serial")
+    assert get_run_digests(cluster, cluster.complete_run(job_path)) == expected_digests
+    run_id = cluster.submit(make_job(**GANG_JOB | {"slices": 480}, cost=make_cost(240)))
+    cluster.wait_for_slices(run_id, 2)
+
+    def list_shared_memory_use():
+        pids = [find_member_pid(node) for node in cluster.nodes]
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            maps = [Path(f"/proc/{pid}/maps").read_text() for pid in pids]
+            return sorted("parareal-gang-link" in text for text in maps)
+        return None
+
+    # The member on the driver's node always shares memory with it.
+    wait_until(lambda: list_shared_memory_use() == [has_shared_memory_links, True])
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, signal_number):
     cluster = start_cluster(3, "--solve-slots", 2, "--heartbeat-interval-ms", 250)

@@ -64,7 +64,11 @@ void CostEstimator::set_members(std::span<const GangMemberAddress> members) {
                   [this](const auto& entry) { return !initial_speeds_.contains(entry.first); });
   }
   member_ids_.clear();
+  node_indexes_.clear();
+  std::map<std::string_view, int> indexes_by_address;
   for (const GangMemberAddress& member : members) {
+    node_indexes_.push_back(
+        indexes_by_address.emplace(member.node_address, indexes_by_address.size()).first->second);
     member_ids_.push_back(member.member_id);
     initial_speeds_.emplace(member.member_id, member.speed);
     for (Hypothesis& hypothesis : hypotheses_) {
@@ -232,7 +236,7 @@ TileLayout CostEstimator::compute_layout(size_t member_count) const {
   }
   PararealTiling tiling = tiling_;
   tiling.column_costs = costs.data();
-  return compute_tile_layout(tiling, speeds);
+  return compute_tile_layout(tiling, speeds, node_indexes_);
 }
 
 std::vector<double> CostEstimator::predict_busy_times(std::span<const PararealTile> tiles) const {

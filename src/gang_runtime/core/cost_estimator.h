@@ -69,6 +69,7 @@ class CostEstimator {
   int64_t block_size_[2];
   int64_t block_count_[2];
   std::vector<GangMemberId> member_ids_;
+  std::vector<int> node_indexes_;                  // Of each member.
   std::map<GangMemberId, double> initial_speeds_;  // Also of former members in `observations_`.
   std::deque<Observation> observations_;           // Oldest first.
   std::vector<Hypothesis> hypotheses_;

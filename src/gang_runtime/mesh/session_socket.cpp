@@ -34,6 +34,13 @@ Result<std::array<FileDescriptor, 2>> create_socket_pair(int type) {
   return std::array{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
+bool is_local_socket(const FileDescriptor& socket) {
+  int type = 0;
+  socklen_t size_bytes = sizeof(type);
+  return getsockopt(socket.get(), SOL_SOCKET, SO_TYPE, &type, &size_bytes) == 0 &&
+         type == SOCK_SEQPACKET;
+}
+
 bool send_packet(int socket, const SessionPacket& packet, int flags) {
   std::string bytes = kPacketPrefix + packet.message.SerializeAsString();
   PacketHeader header(bytes);

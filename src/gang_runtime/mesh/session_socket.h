@@ -16,6 +16,8 @@ struct SessionPacket {
 
 // `type` is SOCK_STREAM, or SOCK_SEQPACKET for the functions below.
 Result<std::array<FileDescriptor, 2>> create_socket_pair(int type);
+// Whether `socket` is for a link through shared memory, and not for TLS.
+bool is_local_socket(const FileDescriptor& socket);
 
 // Returns false and leaves `errno` set on failure. Blocks unless `flags` has MSG_DONTWAIT.
 bool send_packet(int socket, const SessionPacket& packet, int flags = 0);

@@ -23,6 +23,10 @@ constexpr int kMaxSearchedMemberCount = 64;
 constexpr double kMinSideRatio = 0.5;
 // Among cuts of nearly equal load, prefers to halve the members and the longer side.
 constexpr double kShapePenalty = 0.005;
+// The most uneven division of a group's members, and that of a cut between nodes. Beyond the
+// latter, the smaller part has a shorter boundary in a corner than along a whole side.
+constexpr int kMaxMemberRatio = 2;
+constexpr int kMaxNodeMemberRatio = 4;
 
 int64_t divide_rounding_up(int64_t dividend, int64_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -63,8 +67,12 @@ struct Cut {
 
 class LayoutSearch {
  public:
-  LayoutSearch(const PararealTiling& tiling, std::span<const double> speeds)
-      : limits_{{tiling, 0}, {tiling, 1}}, costs_(tiling), speed_sums_(speeds.size() + 1) {
+  LayoutSearch(const PararealTiling& tiling, std::span<const double> speeds,
+               std::span<const int> node_indexes)
+      : limits_{{tiling, 0}, {tiling, 1}},
+        costs_(tiling),
+        speed_sums_(speeds.size() + 1),
+        node_indexes_(node_indexes) {
     std::partial_sum(speeds.begin(), speeds.end(), speed_sums_.begin() + 1);
   }
 
@@ -118,6 +126,10 @@ class LayoutSearch {
     if (cuts.empty() || side_ratio >= kMinSideRatio) {
       add_cuts(group, 1 - long_axis, 4 * kShapePenalty * (1 - side_ratio), cuts);
     }
+    const auto divides_node = [this](const Cut& cut) {
+      return !is_node_boundary(cut.upper.first_index);
+    };
+    if (!std::ranges::all_of(cuts, divides_node)) std::erase_if(cuts, divides_node);
     std::ranges::sort(cuts, {}, &Cut::rank);
     const size_t max_count = group.member_count <= kMaxSearchedMemberCount ? kSearchWidth : 1;
     cuts.resize(std::min(cuts.size(), max_count));
@@ -134,8 +146,20 @@ class LayoutSearch {
       return limits.get_min_extent(divide_rounding_up(member_count, tiles_per_row));
     };
     const int count = group.member_count;
-    const int min_count = (count + 2) / 3;
-    for (int lower_count = min_count; lower_count <= count - min_count; ++lower_count) {
+    const auto is_even = [count](int lower_count, int max_ratio) {
+      return (1 + max_ratio) * std::min(lower_count, count - lower_count) >= count;
+    };
+    const auto is_even_boundary = [&](int lower_count) {
+      return is_even(lower_count, kMaxMemberRatio) &&
+             is_node_boundary(group.first_index + lower_count);
+    };
+    const bool has_even_boundary =
+        std::ranges::any_of(std::views::iota(1, count), is_even_boundary);
+    for (int lower_count = 1; lower_count < count; ++lower_count) {
+      const bool is_uneven_cut_allowed =
+          !has_even_boundary && is_node_boundary(group.first_index + lower_count);
+      if (!is_even(lower_count, is_uneven_cut_allowed ? kMaxNodeMemberRatio : kMaxMemberRatio))
+        continue;
       // Positions are in units of the alignment.
       const int64_t first = divide_rounding_up(
           group.region.begin[axis] + get_min_extent(lower_count), limits.alignment);
@@ -164,6 +188,10 @@ class LayoutSearch {
     }
   }
 
+  bool is_node_boundary(int member_index) const {
+    return node_indexes_.empty() || node_indexes_[member_index - 1] != node_indexes_[member_index];
+  }
+
   double get_load(const Group& group) const {
     constexpr double kMinSpeedShare = 1e-12;  // A smaller one may round to 0 in `speed_sums_`.
     const double speed =
@@ -174,6 +202,7 @@ class LayoutSearch {
   AxisLimits limits_[2];
   CostTable costs_;
   std::vector<double> speed_sums_;
+  std::span<const int> node_indexes_;
   std::vector<PararealTile> tiles_;
 };
 
@@ -210,11 +239,12 @@ int get_max_tile_count(const PararealTiling& tiling) {
   return static_cast<int>(std::min<int64_t>(count, kMaxTileCount));
 }
 
-TileLayout compute_tile_layout(const PararealTiling& tiling, std::span<const double> speeds) {
+TileLayout compute_tile_layout(const PararealTiling& tiling, std::span<const double> speeds,
+                               std::span<const int> node_indexes) {
   const int tile_count = std::min(static_cast<int>(speeds.size()), get_max_tile_count(tiling));
   CHECK(tile_count > 0, "no tile for {} members", speeds.size());
   for (const double speed : speeds) CHECK(std::isfinite(speed) && speed > 0, "speed={}", speed);
-  return LayoutSearch(tiling, speeds.first(tile_count))
+  return LayoutSearch(tiling, speeds.first(tile_count), node_indexes)
       .find_layout({get_whole_tile(tiling), 0, tile_count});
 }
 

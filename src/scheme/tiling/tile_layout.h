@@ -39,6 +39,9 @@ int get_max_tile_count(const PararealTiling& tiling);
 
 // Gives member i the tile i, whose cost is nearly proportional to `speeds[i]` > 0. Members with
 // close indexes get close tiles, and those from get_max_tile_count(tiling) > 0 on get none.
-TileLayout compute_tile_layout(const PararealTiling& tiling, std::span<const double> speeds);
+// `node_indexes` is empty or has each member's node. Consecutive members of one node get a compact
+// region, so that few halos cross the network.
+TileLayout compute_tile_layout(const PararealTiling& tiling, std::span<const double> speeds,
+                               std::span<const int> node_indexes = {});
 
 }  // namespace parareal

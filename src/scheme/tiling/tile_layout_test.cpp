@@ -48,7 +48,10 @@ TEST(TileLayoutTest, TilesPartitionColumnsWithinLimits) {
     for (double& cost : costs) cost = draw(0, 9) == 0 ? draw(0, 50) : 0;
     if (draw(0, 1) == 0) tiling.column_costs = costs.data();
     const int member_count = draw(1, 60);
-    const TileLayout layout = compute_tile_layout(tiling, draw_speeds(member_count, 20, generator));
+    std::vector<int> node_indexes(case_index % 2 == 0 ? 0 : member_count);
+    for (int node_index = 0; int& index : node_indexes) index = node_index += draw(0, 3) / 3;
+    const TileLayout layout =
+        compute_tile_layout(tiling, draw_speeds(member_count, 20, generator), node_indexes);
     ASSERT_EQ(layout.tiles.size(), std::min(member_count, get_max_tile_count(tiling)));
 
     std::vector<double> state(6 * costs.size());
@@ -90,6 +93,49 @@ TEST(TileLayoutTest, TilesAreBalancedAndCompact) {
       }
       EXPECT_LE(max_load, load_limit) << member_count << " members";
       EXPECT_LE(perimeter_ratio_sum / member_count, 1.15) << member_count << " members";
+    }
+  }
+}
+
+// The length of the boundaries between tiles on different nodes.
+int64_t count_remote_edges(const TileLayout& layout, std::span<const int> node_indexes) {
+  int64_t edge_count = 0;
+  for (size_t index = 0; index < layout.tiles.size(); ++index) {
+    for (size_t peer_index = 0; peer_index < index; ++peer_index) {
+      if (node_indexes[index] == node_indexes[peer_index]) continue;
+      for (const int axis : {0, 1}) {
+        const PararealTile halo = intersect_tiles(expand_tile(layout.tiles[index], axis, 1 - axis),
+                                                  layout.tiles[peer_index]);
+        if (!is_tile_empty(halo)) edge_count += get_column_count(halo);
+      }
+    }
+  }
+  return edge_count;
+}
+
+TEST(TileLayoutTest, NodesWithSeveralMembersShareShortBoundaries) {
+  const std::vector<double> costs = make_basin_costs();
+  const PararealTiling tiling{{50, kBasinSize, kBasinSize, 1}, {}, {}, costs.data(), {}};
+  std::mt19937 generator(3);
+  for (const auto& [member_counts, max_edge_count] : {std::pair(std::vector{8, 5}, 200),
+                                                      {{3, 8}, 200},
+                                                      {{2, 8, 3}, 400},
+                                                      {{8, 1, 4}, 330},
+                                                      {{8, 8, 8, 8}, 400},
+                                                      {{5, 8, 8, 8, 8, 8, 8, 8, 3}, 900}}) {
+    std::vector<int> node_indexes;
+    for (int node_index = 0; const int count : member_counts)
+      node_indexes.insert(node_indexes.end(), count, node_index++);
+    const std::vector<double> speeds = draw_speeds(std::ssize(node_indexes), 1.2, generator);
+    const TileLayout layout = compute_tile_layout(tiling, speeds, node_indexes);
+    SCOPED_TRACE(testing::PrintToString(member_counts));
+    printf("%ld %ld\n", count_remote_edges(layout, node_indexes),
+           count_remote_edges(compute_tile_layout(tiling, speeds), node_indexes));
+    EXPECT_LE(count_remote_edges(layout, node_indexes), max_edge_count);
+    for (size_t index = 0; index < speeds.size(); ++index) {
+      EXPECT_LE(
+          layout.cost_shares[index] * std::reduce(speeds.begin(), speeds.end()) / speeds[index],
+          1.03);
     }
   }
 }

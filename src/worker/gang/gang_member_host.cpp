@@ -104,10 +104,6 @@ void GangMemberHost::handle_message(GangMemberId member_id, const pb::GangSessio
 }
 
 void GangMemberHost::accept_connection(GangMemberId member_id, FileDescriptor socket) {
-  pass_connection(member_id, std::move(socket), /*is_local=*/false);
-}
-
-void GangMemberHost::pass_connection(GangMemberId member_id, FileDescriptor socket, bool is_local) {
   // Bounds the descriptors that unauthenticated peers can queue for a paused member.
   constexpr size_t kMaxQueuedConnectionCount = 1024;
   const Member* member = find_running_member(member_id);
@@ -116,33 +112,32 @@ void GangMemberHost::pass_connection(GangMemberId member_id, FileDescriptor sock
     return;
   }
   SessionPacket packet{.descriptor = std::move(socket)};
-  packet.message.mutable_connection()->set_is_local(is_local);
+  packet.message.mutable_connection()->set_is_local(is_local_socket(packet.descriptor));
   member->session->queue_packet(std::move(packet));
 }
 
 void GangMemberHost::connect_session(const std::shared_ptr<GangSession>& session,
                                      const pb::GangSessionMessage::ConnectionRequest& request) {
   const pb::GangPeer& peer = request.peer();
-  const bool is_local = peer.node_address() == services_.node_address;
-  const auto send_answer = [session, request, is_local](Result<FileDescriptor> socket) {
+  const auto send_answer = [session, request](Result<FileDescriptor> socket) {
     SessionPacket packet;
     pb::GangSessionMessage::Connection& connection = *packet.message.mutable_connection();
     *connection.mutable_request() = request;
-    connection.set_is_local(is_local);
     if (socket) {
+      connection.set_is_local(is_local_socket(*socket));
       packet.descriptor = *std::move(socket);
     } else {
       connection.set_error(socket.error().message);
     }
     session->queue_packet(std::move(packet));
   };
-  if (!is_local) {
+  if (peer.node_address() != services_.node_address) {
     return services_.transport.connect_to_member(peer.node_address(), peer.member_id(),
                                                  send_answer);
   }
   auto sockets = create_socket_pair(SOCK_SEQPACKET);
   if (!sockets) return send_answer(sockets.error());
-  pass_connection(peer.member_id(), std::move((*sockets)[0]), is_local);
+  accept_connection(peer.member_id(), std::move((*sockets)[0]));
   send_answer(std::move((*sockets)[1]));
 }
 

@@ -51,7 +51,7 @@ class GangMemberHost {
   // Until the member stops.
   void capture_output(GangMemberId member_id, OutputSinkFactory make_sink);
 
-  // Passes a connection from another node to its member, or closes it.
+  // Passes a connection to its member, or closes it.
   void accept_connection(GangMemberId member_id, FileDescriptor socket);
   // Answers a member's or a driver's `request` on its `session`.
   void connect_session(const std::shared_ptr<GangSession>& session,
@@ -73,7 +73,6 @@ class GangMemberHost {
   Member* find_running_member(GangMemberId member_id);
   void handle_message(GangMemberId member_id, const pb::GangSessionMessage& message);
   void fail_member(GangMemberId member_id, const Error& error);
-  void pass_connection(GangMemberId member_id, FileDescriptor socket, bool is_local);
 
   const GangServices services_;
   const Handlers handlers_;
