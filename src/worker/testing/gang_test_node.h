@@ -79,6 +79,7 @@ class GangTestNode : public TestStore, private Transport {
 
   void send_message(const std::string&, std::string_view) override {}
   void send_bulk_probe(const std::string&, std::string) override {}
+  std::optional<double> measure_round_trip_s() const override { return std::nullopt; }
   void send_blob(const std::string&, BlobHandle) override {}
   void connect_to_member(const std::string& address, uint64_t member_id,
                          SocketHandler handle_socket) override {
