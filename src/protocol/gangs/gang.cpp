@@ -22,6 +22,9 @@ constexpr Intervals kMaxUrgentWait{2};
 constexpr int kMaxFreeResizeCount = 4;
 // A part of a task is long enough that its gather and its call of the model cost little.
 constexpr Intervals kMinPartTime{15};
+// Slots move between gangs at the ends of parts, so those are shorter if the cluster's work is.
+constexpr double kMinPartCountPerHorizon = 24;
+constexpr Intervals kMinFinalPartTime{2};
 constexpr double kMinPartStepCount = 16;
 constexpr double kMinPartTimePerTransfer = 150;
 constexpr int kSplitCheckCount = 3;
@@ -93,12 +96,18 @@ double Gang::estimate_task_progress() const {
          (part->skipped_step_count() + step_count + part->omitted_step_count());
 }
 
+Duration Gang::get_min_part_time() const {
+  return std::clamp(limit_estimate(horizon_us_ / kMinPartCountPerHorizon),
+                    context_.runtime.get_duration(kMinFinalPartTime),
+                    context_.runtime.get_duration(kMinPartTime));
+}
+
 double Gang::compute_min_part_step_count() const {
   const double transfer_us =
       1e6 * estimate_transfer_time_s(run_.get_problem().state_size_bytes(),
                                      context_.transfer_rate.get_bytes_per_s());
-  const double part_us = std::max<double>(context_.runtime.get_duration(kMinPartTime).count(),
-                                          kMinPartTimePerTransfer * transfer_us);
+  const double part_us =
+      std::max<double>(get_min_part_time().count(), kMinPartTimePerTransfer * transfer_us);
   const double slice_us = estimate_slice_time(pb::TASK_KIND_FINE, /*is_chain=*/false).count();
   return std::max(slice_us > 0 ? run_.get_steps_per_slice() * part_us / slice_us : 0,
                   kMinPartStepCount);
@@ -206,15 +215,14 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   Solver& solver = solvers_[task.kind()];
   solver.slot_time = limit_estimate(timing.solve_time.count() * get_size() / slice_count);
   // A run's first parts may be so short that they measure mostly its links' and its model's start.
-  const auto is_representative = [&](Intervals min_time) {
-    return task.omitted_step_count() == 0 ||
-           timing.solve_time >= context_.runtime.get_duration(min_time);
+  const auto is_representative = [&](Duration min_time) {
+    return task.omitted_step_count() == 0 || timing.solve_time >= min_time;
   };
-  if (is_representative({kMinPartTime.count / 2})) {
+  if (is_representative(get_min_part_time() / 2)) {
     solver.is_sized = true;
     solver.sizer.record_task(timing, result.work());
   }
-  if (!is_representative(kTickPeriod)) return;
+  if (!is_representative(context_.runtime.get_duration(kTickPeriod))) return;
   if (task.kind() == pb::TASK_KIND_FINE) recruiter_.record_fine_solve(members_, timing);
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;

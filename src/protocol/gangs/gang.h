@@ -42,6 +42,8 @@ class Gang {
   // tasks, or its task should end later.
   bool should_interrupt(Instant deadline) const;
 
+  // As in SlotLedger::get_horizon_us.
+  void set_horizon_us(double horizon_us) { horizon_us_ = horizon_us; }
   // Approaches `slot_count` slots, and keeps the attempt's queue filled. With `must_shrink_now`, it
   // does not wait for the end of the current task to release slots.
   void advance(int slot_count, bool must_shrink_now, const SweepQueue::Limits& limits);
@@ -71,6 +73,7 @@ class Gang {
   };
 
   double count_slices(const pb::Task& task) const;
+  Duration get_min_part_time() const;
   // Both need an attempt.
   Duration estimate_slice_time(pb::TaskKind kind, bool is_chain) const;
   double compute_min_part_step_count() const;
@@ -98,6 +101,7 @@ class Gang {
   const GangId gang_id_;
   bool has_driver_ = false;
   std::map<pb::TaskKind, Solver> solvers_;
+  double horizon_us_ = 0;
 
   GangAttemptId attempt_id_ = 0;  // 0 between attempts.
   std::vector<GangMemberAddress> members_;

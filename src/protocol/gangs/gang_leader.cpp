@@ -228,6 +228,7 @@ void GangLeader::advance_gang() {
       concession_.must_shrink() ||
       (is_reclaimed ? ledger.has_rank_above(get_rank(demand_))
                     : is_above_grant && ledger.has_unmet_grant_above(get_rank(demand_)));
+  gang_.set_horizon_us(ledger.get_horizon_us());
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
   if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input() ||
       is_behind_other_gangs())
