@@ -54,3 +54,16 @@ demand abort every leader. That merges commute cannot be seen on one node. Both 
 
 The package's notice omitted xxHash, whose header is compiled in, because its test named four libraries by hand. The test now takes them from `scripts/packages.txt`.
 libelf (LGPL) is static so that a node needs only glibc. The notice gives its source and the option with which to link another build.
+
+## The commits of published figures
+
+`docs/performance.md` names the release that a build led to. These are the builds.
+
+| Figures | Commit |
+|---|---|
+| A night on 64 real machines; one run on 512 | 4da02e0; c8f9f52 |
+| Machines that come and go | 8989d98 to 03aa984 |
+| Without splitting; its secant night | 473b526 and 388522b; a0c3fafb |
+| The single sweep's work, and runs without artificial cost | 0d31dd3 |
+| Uneven costs, priorities and hangs | 0d62871 |
+| Clients and the study; the latency schedule | 8086a72; 1b84bc8 |
