@@ -27,6 +27,7 @@ open ones.
 | [secant-method](secant-method.md) | How does a costly coarse solver leave the critical path? |
 | [scheme-choice](scheme-choice.md) | Which method does each job get, and how does the single sweep adapt? |
 | [fine-kernel](fine-kernel.md) | How close is the fine step to its roofline? |
+| [coarse-cpu-time](coarse-cpu-time.md) | What does coarse work really cost, and how does W stay within its limit? |
 
 ## The cluster
 
