@@ -67,6 +67,7 @@ open ones.
 | [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
 | [gang-coordinator](gang-coordinator.md) | What does a gang's coordinator check, and how is it simulated? |
 | [moving-tiles](moving-tiles.md) | Where does a gang's time go on one-core machines, and how do steps share messages? |
+| [native-gangs](native-gangs.md) | What limits one run without artificial cost, and a gang's cost per step? |
 | [protocol-cost](protocol-cost.md) | What does the protocol cost on 512 nodes? |
 | [one-run](one-run.md) | What limits one run on 512 real machines? |
 

@@ -129,8 +129,6 @@ TEST(TileLayoutTest, NodesWithSeveralMembersShareShortBoundaries) {
     const std::vector<double> speeds = draw_speeds(std::ssize(node_indexes), 1.2, generator);
     const TileLayout layout = compute_tile_layout(tiling, speeds, node_indexes);
     SCOPED_TRACE(testing::PrintToString(member_counts));
-    printf("%ld %ld\n", count_remote_edges(layout, node_indexes),
-           count_remote_edges(compute_tile_layout(tiling, speeds), node_indexes));
     EXPECT_LE(count_remote_edges(layout, node_indexes), max_edge_count);
     for (size_t index = 0; index < speeds.size(); ++index) {
       EXPECT_LE(
