@@ -118,6 +118,7 @@ open ones.
 | [certificate-audit](certificate-audit.md) | Do the proof and the cost accounting match the code? |
 | [upgrade](upgrade.md) | Does a new release open what an earlier one stored? |
 | [releases-and-invariants](releases-and-invariants.md) | How are releases numbered, which terms were renamed, and which invariants are asserted? |
+| [newcomer-trial](newcomer-trial.md) | Can a newcomer install the package and run a study from the manual alone? |
 | [test-time](test-time.md) | Where does the time of `scripts/test` go? |
 | [library-audit](library-audit.md) | Does the code agree with its libraries' documentation? |
 | [stored-runs](stored-runs.md) | How do stored runs stay usable when the scheme and the coarse solvers change? |
