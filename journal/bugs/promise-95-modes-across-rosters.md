@@ -17,4 +17,14 @@ They need not when the rosters differ by two or more nodes. The creation of a ru
 ## The fix to try
 
 Require the answers to be a majority of the settled roster too. That refuses changes while the nodes of an unsettled roster are down, so the sequences of removals need testing.
-The fence of a removal uses the same round. Whether a removal can be affected has not been examined.
+
+## Removals
+
+The fence uses the same round, and a higher version lifts it. But each removal request first needs the settled roster's quorum, and a silent node's also needs a majority of each
+record. In 36 scripted partitions of 5 to 18 nodes, the enlarged minority removed a node only if no run existed and the other side could create none.
+`MinorityThatNewNodesHaveJoinedRemovesNoNodeWhileTheOthersHaveARun` keeps twelve of them.
+
+The partition and the joins could still fall between that first round and the fence of one request. That was not scripted. By reading, a caller that learns of the resume
+cancels its removal, and one that does not retires disks that may have taken new copies, as if those disks were lost.
+
+**Test.** `MinorityThatNewNodesHaveJoinedUndoesNoLaterChange`, which is expected to fail.

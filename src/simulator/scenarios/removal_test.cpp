@@ -560,5 +560,59 @@ TEST(ModeOrderTest, DelayedWriteDoesNotUndoALaterChange) {
   }
 }
 
+// Separates the first `minority_count` nodes, which become a majority of their own roster by joins.
+void join_minority(Scenario& scenario, int minority_count) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const int node_count = static_cast<int>(cluster.get_nodes().size());
+  cluster.get_network().set_filter([=](const NetworkMessage& message) {
+    const auto is_in_majority = [=](int index) {
+      return index >= minority_count && index < node_count;
+    };
+    return is_in_majority(message.source_index) == is_in_majority(message.destination_index);
+  });
+  for (int count = 0; count < node_count - 2 * minority_count + 3; ++count) cluster.add_node();
+  scenario.get_loop().run_for(30s);
+}
+
+TEST(ModeOrderTest, MinorityThatNewNodesHaveJoinedRemovesNoNodeWhileTheOthersHaveARun) {
+  for (const auto& [node_count, minority_count] : {std::pair(5, 2), {7, 2}, {7, 3}}) {
+    for (const int removed_index : {1, node_count - 1}) {
+      for (const bool has_earlier_run : {false, true}) {
+        Scenario scenario({.node_count = node_count, .has_input = true, .solve_duration = 20s});
+        SimulatedCluster& cluster = scenario.get_cluster();
+        if (has_earlier_run) scenario.submit_job();
+        join_minority(scenario, minority_count);
+        const pb::ClientRequest submission = make_submit_request("scenario", scenario.get_job());
+        const bool has_run =
+            cluster.execute_request(scenario.get_node(minority_count), submission).has_run();
+        const std::string error =
+            remove_nodes(scenario, {scenario.get_node(removed_index).get_name()});
+        EXPECT_FALSE((has_run || has_earlier_run) && error.empty())
+            << "node_count=" << node_count << " removed_index=" << removed_index;
+        end_isolation(scenario);
+        wait_for_outcomes(cluster, /*timeout_scale=*/1);
+        EXPECT_EQ(scenario.get_violation(), "");
+      }
+    }
+  }
+}
+
+// tests/known_issues/test_mode_order.py runs this test, and expects it to fail.
+TEST(ModeOrderTest, DISABLED_MinorityThatNewNodesHaveJoinedUndoesNoLaterChange) {
+  Scenario scenario({.node_count = 7});
+  join_minority(scenario, /*minority_count=*/3);
+  const auto set_mode = [&](int node_index, pb::NodeMode mode) {
+    return scenario.get_cluster()
+        .execute_request(scenario.get_node(node_index), make_mode_request("n1", mode))
+        .error_message();
+  };
+  for (const auto mode : {pb::NODE_MODE_DRAINING, pb::NODE_MODE_ACTIVE, pb::NODE_MODE_DRAINING})
+    set_mode(0, mode);
+  ASSERT_EQ(set_mode(3, pb::NODE_MODE_ACTIVE), "");
+  end_isolation(scenario);
+  const pb::NodeMode final_mode = get_cluster_status(scenario, 3).members(1).mode();
+  EXPECT_EQ(final_mode, pb::NODE_MODE_ACTIVE);
+}
+
 }  // namespace
 }  // namespace parareal::simulator
