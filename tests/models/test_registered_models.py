@@ -39,7 +39,14 @@ def test_model_registered_on_one_running_node_runs_on_all(cluster, tmp_path):
     assert "is not installed" in cluster.run("submit", job_path, exit_code=2).stderr
     register_model(cluster, 1, rate=1)
     first_id = cluster.complete_run(job_path)
-    assert list_solving_nodes(cluster, first_id) == [0, 1, 2]
+    solving_indexes = set()
+
+    def has_every_node_solved():
+        """A run of short solves keeps its state on one node, so that takes several runs."""
+        solving_indexes.update(list_solving_nodes(cluster, cluster.complete_run(job_path)))
+        return solving_indexes == {0, 1, 2}
+
+    wait_until(has_every_node_solved)
     assert cluster.post_job(SLAB_JOB, node_index=0).status == 503
     http_id = cluster.submit_by_http(SLAB_JOB, "by-name", node_index=1)
     ensemble = {"perturbation": {"count": 2, "amplitude": 0.25}}
