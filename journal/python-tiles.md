@@ -16,7 +16,11 @@ All figures are from a 32-core host with a load average of 60 to 105 from other 
 The adapter sends the start and the end of an exchange in one write, and reports the work itself.
 
 Half a year of `models/reaction` (400 x 400, 4,344 steps) took 18.0 to 19.6 s serially. On 4 local nodes it took 11.6 s at a load of 67, and 20.7 to 25.9 s in six
-other trials at a load above 80, when every exchange waited for a core. The busiest node used 8.6 to 8.8 s of CPU time, which suggests about 2x on four free cores. That is not measured.
+other trials at a load above 80, when every exchange waited for a core. The busiest node used 8.6 to 8.8 s of CPU time, which suggests about 2x on four free cores. That guess was too high.
+
+On 8 reserved cores, with equal bits, `serial` took 18.3 to 20.7 s, and `run` 16.4 to 17.0 s on 4 nodes and 14.7 to 15.7 s on 8. An earlier trial gave 22.7, 15.2 and 14.1 s.
+On 4 running nodes, the submission took 1.4 s, and each member computed for 7 to 9 s and exchanged for 1.1 to 1.7 s. So the members were busy for 31 s in all, against 22 s serially, and
+the run started four gangs. Neither was explained or changed. The reserved cores are virtual, and the other 24 were saturated.
 
 ## Means over every step
 
@@ -36,6 +40,17 @@ A 40 x 80 model with a step of 7 us and an exact coarse solver:
 | 4 local nodes, 1,051,200 steps | 18.1, 21.0, 19.9 s | 8.6, 10.8, 8.4 s | 6.1, 5.4, 4.6 s |
 
 A step's overhead fell from about 45 to 12 us. What remains is the Python call, two copies and the sum, so a step this cheap still gains from daily samples.
+
+A second attempt, with `serial` and 262,800 steps, three times in alternation. Daily samples take 2.8 to 3.3 s.
+
+| Variant | Time | Verdict |
+|---|---|---|
+| Before | 7.1 to 8.2 s | The check for non-finite values was 15% of the samples |
+| That check with g++'s vector types, and a cheaper copy in the adapter | 7.3 to 7.4 s | g++ 12 turned the mask into scalar moves, and the check rose to 22% |
+| Also batches of 1 MiB, to stay in the cache | 8.6 to 10.4 s | A wrong guess, and committed before it was measured |
+| SSE2 intrinsics, the cheaper copy, and batches of 8 MiB | 6.5 to 7.6 s | Chosen: "Undo two slowdowns of a model's samples" |
+
+The default thus still doubles the time of a model whose step takes 7 us.
 
 ## Derived variables
 
