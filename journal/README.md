@@ -115,6 +115,7 @@ open ones.
 | [simulator](simulator.md) | What does deterministic simulation find? |
 | [fault-tests](fault-tests.md) | Do the guarantees hold on real processes under faults? |
 | [night-histories](night-histories.md) | Do the guarantees hold when a night uses every feature at once? |
+| [final-check](final-check.md) | Does 0.5.0 keep its promises, and which tests became weaker? |
 | [certificate-audit](certificate-audit.md) | Do the proof and the cost accounting match the code? |
 | [upgrade](upgrade.md) | Does a new release open what an earlier one stored? |
 | [releases-and-invariants](releases-and-invariants.md) | How are releases numbered, which terms were renamed, and which invariants are asserted? |
