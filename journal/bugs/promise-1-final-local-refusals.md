@@ -25,3 +25,6 @@ waits for its retry timeout. The test is `test_node_with_replaced_model_file_doe
 **Cause.** A restarted node takes a blob's size from its file. After a failed validation it hashed the job's inputs, but not if the error was `invalid_argument`, as this one is.
 
 **Fix.** It hashes them after every refusal, off the event loop. **Test:** `test_damaged_input_is_no_reason_to_refuse_a_job`.
+
+A later history found the same with a bundle's pack: "its manifest expects 2454". That refusal is now a 503, on which clients fail over, unless this process has hashed
+the file. `test_truncated_pack_of_a_bundle_is_no_reason_to_refuse_a_job` tests it.

@@ -114,9 +114,12 @@ void BundleResolver::list_bundle_blobs(Resolution resolution, const Bundle& bund
     for (const SizedDigest& expected : expected_blobs) {
       const BlobHandle blob = store_.find(expected.digest);
       if (!blob || blob->size_bytes == expected.size_bytes) continue;
-      return resolution.callback(make_error(
-          ErrorCode::kInvalidArgument, "blob sha256={} has size_bytes={}; its manifest expects {}",
-          format_hex(expected.digest), blob->size_bytes, expected.size_bytes));
+      // A file that this process has not hashed yet may be a truncated copy.
+      const bool is_verified = blob->checksum != kUnknownChecksum;
+      return resolution.callback(
+          make_error(is_verified ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
+                     "blob sha256={} has size_bytes={}; its manifest expects {}",
+                     format_hex(expected.digest), blob->size_bytes, expected.size_bytes));
     }
     resolution.callback(resolution.bundle);
   });
