@@ -35,11 +35,11 @@ bool TickSchedule::take_storage_change() {
   for (const pb::Member* member : membership.get_roster()) {
     const pb::NodeReference node = make_reference(*member);
     hash = compute_hash(
-        fmt::format("{} {} {} {} {} {} {} {} {}", node.SerializeAsString(),
-                    member->process().boot_id(), member->mode_version(), member->is_fenced(),
-                    member->process().failure_domain(), member->process().is_disk_full(),
-                    membership.is_alive(node), membership.needs_replacement(node),
-                    membership.has_bad_links(node.name())),
+        fmt::format("{} {} {} {} {} {} {} {} {} {}", node.SerializeAsString(),
+                    member->retired_disk_ids_size(), member->process().boot_id(),
+                    member->mode_version(), member->is_fenced(), member->process().failure_domain(),
+                    member->process().is_disk_full(), membership.is_alive(node),
+                    membership.needs_replacement(node), membership.has_bad_links(node.name())),
         hash);
   }
   return std::exchange(storage_hash_, hash) != hash;

@@ -88,6 +88,31 @@ TEST(RunCountTest, RowsThatAreLostWhileARecordIsUnloadedAreRestored) {
   }
 }
 
+TEST(RunCountTest, UnloadedRecordIsRepairedIfARetirementFollowsTheNewDisk) {
+  // The seed decides whether the new disk's entry supersedes the old one before the retirement.
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    Scenario scenario({.seed = seed});
+    scenario.submit_job();
+    scenario.wait_until_complete();
+    scenario.get_loop().run_for(1min);
+    SimulatedNetwork& network = scenario.get_cluster().get_network();
+    network.set_filter([](const NetworkMessage& message) {
+      return std::ranges::all_of(
+          parse_envelope(message).rumors().members(),
+          [](const pb::Member& member) { return member.retired_disk_ids().empty(); });
+    });
+    SimulatedNode& node = scenario.get_node(4);
+    node.crash(CrashKind::kPowerLoss);
+    node.get_disk().restore_image({});
+    node.start();
+    scenario.get_loop().run_for(2s);
+    network.set_filter({});
+    scenario.get_loop().run_for(1min);  // No client reads the record.
+    EXPECT_TRUE(node.get_disk().has_metadata_key("record/" + scenario.get_run_id())) << seed;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 // The bytes that all nodes send during 100 concurrent deletions among `run_count` ended runs.
 size_t measure_deletion_bytes(int run_count) {
   constexpr int kDeletionCount = 100;
