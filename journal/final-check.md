@@ -26,9 +26,9 @@ since only the mutated file is compiled; the two in headers take 6.5 minutes on 
 
 | Find | By | Outcome |
 |---|---|---|
-| After a disk's replacement, ended runs were not repaired (loss-38) | Seeds 900022963 and 900027390 | Open |
+| After a disk's replacement, ended runs were not repaired (loss-38) | Seeds 900022963 and 900027390 | [Fixed](bugs/loss-38-late-retirement.md) after these campaigns |
 | A truncated copy of an input made its node refuse a valid job | A history | [Fixed](bugs/promise-1-final-local-refusals.md) |
-| So did a truncated pack of a bundle | A history | Open |
+| So did a truncated pack of a bundle | A history | Fixed after these campaigns |
 | A command model with short launches was given to a gang, and every node got a model fault | A test's leftover state | [Fixed](bugs/hang-46-command-model-on-a-gang.md) |
 | A node repeated a saved solve once its disk had space (promise-72) | Seed 14431 | Scripted, and fixed by 3c79983e |
 | A task of a saved slice still runs again (promise-72) | Seeds 900011353 and 901020915 | Listed, not diagnosed |
