@@ -15,8 +15,8 @@ namespace {
 constexpr int32_t kHostEndedStatus = -1;
 // In doubles. An array in the state buffer starts on a cache line.
 constexpr int64_t kArrayAlignment = 8;
-// Of the states that one call of advance_by_steps returns. They should stay in the CPU's cache.
-constexpr int64_t kMaxBatchValueCount = int64_t{1} << 17;
+// Of the states that one call of advance_by_steps returns.
+constexpr int64_t kMaxBatchValueCount = int64_t{1} << 20;
 constexpr int64_t kMaxBatchStepCount = 256;
 
 Message make_call(MessageKind kind, HostedInstance::Steps steps) {

@@ -1,5 +1,7 @@
 #include "scheme/problem/state_algebra.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -37,17 +39,18 @@ double compute_max_magnitude(std::span<const double> values) {
   return find_max_magnitude(values.size(), [=](size_t index) { return values[index]; });
 }
 
-// The compiler vectorizes neither an early exit nor a reduction of comparisons.
+// g++ 12 vectorizes neither an early exit nor a reduction of comparisons, even of vector types.
 static bool contains_values(ValueRange range, std::span<const double> values) {
-  using Pair [[gnu::vector_size(2 * sizeof(double))]] = double;
-  const auto contains = [range](Pair pair) {
-    return (pair >= range.minimum) & (pair <= range.maximum);
+  const __m128d minimum = _mm_set1_pd(range.minimum);
+  const __m128d maximum = _mm_set1_pd(range.maximum);
+  const auto contains = [=](__m128d pair) {
+    return _mm_and_pd(_mm_cmple_pd(minimum, pair), _mm_cmple_pd(pair, maximum));
   };
-  decltype(contains(Pair{})) mask{-1, -1};
+  if (values.empty()) return true;
+  __m128d mask = contains(_mm_set1_pd(values.back()));
   for (size_t index = 0; index + 1 < values.size(); index += 2)
-    mask &= contains(Pair{values[index], values[index + 1]});
-  if (values.size() % 2 == 1) mask &= contains(Pair{values.back(), values.back()});
-  return (mask[0] & mask[1]) != 0;
+    mask = _mm_and_pd(mask, contains(_mm_loadu_pd(&values[index])));
+  return _mm_movemask_pd(mask) == 0b11;
 }
 
 bool is_within_range(std::span<const double> state, ValueRange range) {

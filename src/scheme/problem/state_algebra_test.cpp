@@ -35,5 +35,19 @@ TEST(StateAlgebraTest, EqualCoarseValuesKeepEveryBitOfFineValue) {
   EXPECT_EQ(state, (std::vector{0.0, 0.1, 3.0}));
 }
 
+TEST(StateAlgebraTest, RangeCheckFindsAnOutlierAtEveryIndex) {
+  for (size_t value_count = 0; value_count < 8; ++value_count) {
+    const std::vector<double> values(value_count, value_count % 4 < 2 ? -1 : 1);
+    EXPECT_TRUE(is_within_range(values, {-1, 1}));
+    for (size_t index = 0; index < value_count; ++index) {
+      for (const double outlier : {-1.5, 1.5, std::nan("")}) {
+        std::vector<double> state = values;
+        state[index] = outlier;
+        EXPECT_FALSE(is_within_range(state, {-1, 1})) << value_count << " " << index;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace parareal
