@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -123,6 +124,12 @@ bool SecantSlice::plan_correction(SecantStep step, TaskContext& context) {
       count_segments(get_problem(), get_segment_end(), get_problem().slice_count());
   Visit visit{*step.state, fine_visit_count_};
   if (reaches_next_segment(step)) {
+    // An earlier sweep's larger map replaces this sweep's, and must first pass a fit.
+    if (largest_map_.size() > step.pairs.size()) {
+      step.pairs = largest_map_;
+      step.get_mutable_fields().set_error_factor(std::numeric_limits<double>::infinity());
+    }
+    largest_map_ = step.pairs;
     if (visit_) {
       if (!sketch_) {
         sketch_.emplace(
@@ -257,6 +264,7 @@ pb::Task SecantSlice::make_map_task(pb::TaskKind kind, std::initializer_list<pb:
 
 void SecantSlice::append_schedule_blobs(std::vector<pb::Blob>& blobs) const {
   if (visit_) blobs.push_back(visit_->start_state);
+  blobs.insert(blobs.end(), largest_map_.begin(), largest_map_.end());
   if (previous_coarse_output_) blobs.push_back(*previous_coarse_output_);
   for (const SecantStep& step : steps_)
     std::ranges::copy(encode_secant_step(step).blobs(), std::back_inserter(blobs));

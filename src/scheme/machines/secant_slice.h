@@ -59,6 +59,7 @@ class SecantSlice : public CertifiedSlice {
 
   std::optional<Visit> visit_;
   int fine_visit_count_ = 0;
+  std::vector<pb::Blob> largest_map_;  // The pairs of the largest map that has arrived.
   std::optional<PendingTask> sketch_;
   bool has_started_iterate_ = false;  // From the state of the current message.
 
