@@ -8,7 +8,9 @@ namespace parareal {
 namespace {
 
 constexpr double kDecayPerSolve = 0.8;
-constexpr double kMinRelativeGain = 0.01;
+constexpr double kMinRelativeGain = 0.003;
+// A candidate is judged on the mean loads, in which the last solve has this weight.
+constexpr double kLastSolveWeight = 0.4;
 // A new layout is replaced after one solve if that gains this fraction plus a multiple of the
 // noise.
 constexpr double kMinImmediateGain = 0.08;
@@ -110,8 +112,12 @@ void TileBalancer::record_solve(std::span<const double> busy_times_s, double cha
     if (is_converging_) set_layout(std::move(measured.candidate->layout));
     return;
   }
+  std::vector<double> mean_loads = measured.loads;
+  for (size_t index = 0; index < loads.size(); ++index) {
+    mean_loads[index] = std::lerp(mean_loads[index], loads[index], kLastSolveWeight);
+  }
   measured.missed_gain =
-      std::max(0.0, measured.missed_gain + compute_gain(loads) - kMinRelativeGain);
+      std::max(0.0, measured.missed_gain + compute_gain(mean_loads) - kMinRelativeGain);
   const double weight = std::max(1 - kDecayPerSolve, 1.0 / measured.solve_count);
   for (size_t index = 0; index < loads.size(); ++index) {
     measured.loads[index] = std::lerp(measured.loads[index], loads[index], weight);

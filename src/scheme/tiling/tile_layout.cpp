@@ -15,7 +15,7 @@ namespace parareal {
 namespace {
 
 // A load is cost over speed, relative to that of the whole gang. The search stops at this one.
-constexpr double kSufficientLoad = 1.01;
+constexpr double kSufficientLoad = 1.003;
 // The search tries this many cuts of a region with at most so many members, and otherwise one.
 constexpr size_t kSearchWidth = 8;
 constexpr int kMaxSearchedMemberCount = 64;
