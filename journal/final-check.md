@@ -19,6 +19,8 @@ It also wrote the fixes of its finds, which nobody else has checked. Everything 
 The final histories had 6,575 slices, 172 full disks, 687 clock steps and two recoveries. Of their runs, 72 used `secant`, 108 `single-sweep` and 22 a command model, and five had
 states of 35 MB.
 
+After the last two fixes, at 607d7df8, only 1,200 further seeds ran, and passed.
+
 A seed took 0.6 to 0.9 s of a core, so 50,000 need 8 to 12 core-hours. The planted bugs now take 4.5 minutes on four cores,
 since only the mutated file is compiled; the two in headers take 6.5 minutes on seven.
 
