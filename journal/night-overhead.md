@@ -11,6 +11,7 @@ their price. Nobody had divided it into its parts, and no night had run on machi
 3. Does one owner for a sequential run's slices shorten the waits? The simulator shows half the transfers and the same makespan, but its transfers do
    not compete with a tunnel. Both builds run alternately on the same 39 machines.
 4. With the final code, what are makespan / floor on 512 one-core machines with compute nodes and replacements, and on 64 machines of 8 cores?
+   See [the last section](#the-night-with-compute-nodes).
 
 All machines below are AMD EPYC virtual machines whose traffic goes through tunnels on their own cores, and whose speeds vary. Nights are in `spin` mode
 on 200x200x50 cells, with three storage nodes that also solve. The runs of the first three questions were sequential, so W is 1 and the bound 0. They were

@@ -62,7 +62,8 @@ def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> 
         process.send_signal(signal.SIGKILL)
     cluster.stop_nodes()
     cluster.start_nodes()
-    # The restarted holders of a record need each other to catch up.
+    # The restarted holders of a record need each other to catch up (hang-15).
+    faults.wait_until_caught_up(cluster)
     assert list_data_sets(cluster)["forcing"]["state"] == "incomplete"
     cluster.kill_node(2)
     status = cluster.read_json("input", "import", job_path)

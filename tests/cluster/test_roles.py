@@ -45,6 +45,7 @@ def test_compute_node_serves_every_command_while_a_storage_node_is_down(
 ) -> None:
     cluster.kill_node(0)
     cluster.start_compute_node("a", solve_slots=2)
+    wait_until_alive(cluster, "a")
     client = make_client(cluster, "a")
     first_run_id = client.complete_run(make_job())
     client.run("fetch", first_run_id, "--restart", tmp_path / "restart.nc")
@@ -53,6 +54,7 @@ def test_compute_node_serves_every_command_while_a_storage_node_is_down(
     run_id = client.complete_run(job_path)
 
     cluster.start_compute_node("b")
+    wait_until_alive(cluster, "b")
     client = make_client(cluster, "b")
     assert_within_bounds(client, job_path, run_id, tmp_path, 2e-3)
     client.run("verify", client.complete_run(make_job(continue_from={"run": run_id})))

@@ -14,9 +14,9 @@ import tempfile
 from pathlib import Path
 
 import netCDF4
-from interruptions import interrupt_upgrade
 from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster, format_toml
 from support.model_builders import compile_library
+from upgrade.interruptions import interrupt_upgrade
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
 RELEASES_WITH_CURRENT_SCHEME = ("0.3.0", "0.4.0")
