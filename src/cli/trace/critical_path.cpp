@@ -43,6 +43,10 @@ class PathFinder {
       if (span.run_id == run_id) run_spans.push_back(&span);
     }
     tasks_ = assemble_tasks(std::move(run_spans));
+    // A member's tile names no blob, so it has no predecessor, and it can end after its task.
+    std::erase_if(tasks_, [](const Task& task) {
+      return task.get_last_span().inputs.empty() && task.get_last_span().outputs.empty();
+    });
     for (const Task& task : tasks_) {
       tasks_by_slice_[task.get_last_span().slice_index].push_back(&task);
       for (const std::string& output : task.get_last_span().outputs) {
