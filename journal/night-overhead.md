@@ -75,3 +75,12 @@ a compute node's sweep keeps. Fewer heartbeat neighbours could save up to 1%, an
   took 10.5, 17.4 and 5.7 s before, and 1.4, 1.6 and 1.3 s after.
 - The client creates each `ocean-heat` model before it submits any, so that a bad job refuses the whole batch. That takes 0.58 CPU seconds per job, half of it
   for the currents' Poisson solve and the solvers' estimates, on all of the client's cores. We left it.
+
+## The night with compute nodes
+
+The fourth question is answered only in part. At most 500 machines were available, and a first cluster of that size was left idle for half an hour, which cost about
+570 core-hours. The night on 64 machines of 8 cores was therefore not run, and that on one-core machines had 269, at 2d5f7679.
+
+It took 1,275 s: 1.188 times the floor of its 264 slots, or 1.210 with the five storage nodes' cores. [performance.md](../docs/performance.md#a-night-on-real-machines) has the
+other figures. The recorded 1.28 of 906f353 is no like-for-like baseline: it had 512 machines that all solved, 40 runs, no replacements, and 14 of its runs used Parareal, against 5 of 21.
+Submission took 5 s instead of 38 s, for half as many jobs and with a client of 4 cores. Task overhead fell from 8.6% to 5.9%, which may be the machines and not the code.
