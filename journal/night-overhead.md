@@ -79,7 +79,7 @@ a compute node's sweep keeps. Fewer heartbeat neighbours could save up to 1%, an
 ## The night with compute nodes
 
 The fourth question is answered only in part. At most 500 machines were available, and a first cluster of that size was left idle for half an hour, which cost about
-570 core-hours. The night on 64 machines of 8 cores was therefore not run, and that on one-core machines had 269, at 2d5f7679.
+580 core-hours. The night on 64 machines of 8 cores was therefore not run, and that on one-core machines had 269, at 2d5f7679.
 
 It took 1,275 s: 1.188 times the floor of its 264 slots, or 1.210 with the five storage nodes' cores. [performance.md](../docs/performance.md#a-night-on-real-machines) has the
 other figures. The recorded 1.28 of 906f353 is no like-for-like baseline: it had 512 machines that all solved, 40 runs, no replacements, and 14 of its runs used Parareal, against 5 of 21.
