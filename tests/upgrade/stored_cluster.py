@@ -19,7 +19,7 @@ from support.model_builders import compile_library
 from upgrade.interruptions import interrupt_upgrade
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
-RELEASES_WITH_CURRENT_SCHEME = ("0.3.0", "0.4.0")
+RELEASES_WITH_CURRENT_SCHEME = ("0.3.0", "0.4.0", "0.5.0")
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range
 # from which `cluster up` allocates.
 NODE_PORTS = [{"port": 7410 + 2 * index, "api_port": 7411 + 2 * index} for index in range(3)]
@@ -112,6 +112,7 @@ def write_archive(directory, archive_path):
 def extract_archive(archive_path, directory):
     with tarfile.open(archive_path) as archive:
         archive.extractall(directory)
-    # The stored path is that of the archived directory; the environment has the new one.
+    # The stored paths are those of the archiving host; the environment has the new ones.
     for path in directory.glob("cluster/*/node.toml"):
-        path.write_text(re.sub(r"(?m)^model_directory = .*\n", "", path.read_text()))
+        pattern = r"(?m)^(model|bundle_cache)_directory = .*\n"
+        path.write_text(re.sub(pattern, "", path.read_text()))

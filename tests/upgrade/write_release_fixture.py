@@ -18,7 +18,6 @@ from stored_cluster import (
     write_manifest,
 )
 from support.harness import write_job
-from support.model_builders import compile_library
 
 BASE_JOB = {"steps": 2400, "slices": 16, "owner": "analyst", "model": {"grid": [6, 5, 3]}}
 METHODS = ("single-sweep", "multilevel", "windowed", "reduced-chain", "textbook")
@@ -43,135 +42,10 @@ REAL_INPUTS = {
         ("northward_velocity", "currents.nc", "vo"),
     ]
 }
+REAL_INPUTS["eastward_velocity"]["max_adjustment"] = 0.84
 REAL_INPUT_MODEL = {
     "region": {"longitude": [-20, -6], "latitude": [36, 44], "max_depth_m": 40},
     "inputs": REAL_INPUTS,
-}
-PLUGIN_MODEL = {"name": "cooling", "rate": 1e-4, "start_temperature": 90}
-PYTHON_JOB = {"tolerance": 1e-4, "tolerances": {"mass": 1e-2}, "model": {"name": "decay"}}
-# Its fine solution depends on config.tolerance and on a module beside it.
-PYTHON_MODEL = """
-import numpy as np
-from decay_rates import RATE
-
-class Model:
-    version = "1"
-    coarse_relative_cost = 0.01
-    step_duration_s = 600
-
-    def __init__(self, config):
-        self.rate = RATE + config.tolerance
-        config.add_variable("mass", {"x": 4}, units="kg")
-        config.get_variable_scale("mass")
-
-    def get_initial_state(self):
-        return {"mass": np.arange(4) / 4}
-
-    def advance_fine(self, state, first_step_index, step_count):
-        for _ in range(step_count):
-            state["mass"] *= 1 - self.rate
-        return state
-
-    def advance_coarse(self, state, first_step_index, step_count):
-        return {"mass": state["mass"] / (1 + step_count * self.rate)}, 1
-
-    def get_error_bounds(self, first_step_index, step_count):
-        return 1, 1e-12
-"""
-# Reads a file beside it, a file of NAME.d/ and an input. Its solver raises from `failing_step` on.
-DATA_PYTHON_MODEL = """
-from pathlib import Path
-
-import numpy as np
-
-DIRECTORY = Path(__file__).parent
-
-class Model:
-    version = "1"
-    coarse_relative_cost = 0.01
-    step_duration_s = 600
-
-    def __init__(self, config):
-        self.rate = float((DIRECTORY / "reservoir_rate.txt").read_text())
-        self.target = np.loadtxt(DIRECTORY / "reservoir.d/levels.txt") + config.get_input("depth")
-        self.failing_step = config.get_integer("failing_step", 10**9, 0, 10**9)
-        config.add_variable("level", {"x": 3}, units="m")
-        config.add_coordinate("x", [0.0, 10.0, 30.0], units="km")
-
-    def get_initial_state(self):
-        return {"level": self.target + 1}
-
-    def advance_fine(self, state, first_step_index, step_count):
-        if first_step_index + step_count > self.failing_step:
-            raise ValueError("the solve exceeds failing_step")
-        for _ in range(step_count):
-            state["level"] += self.rate * (self.target - state["level"])
-        return state
-
-    def advance_coarse(self, state, first_step_index, step_count):
-        decay = step_count * self.rate
-        state["level"] += decay / (1 + decay / 2) * (self.target - state["level"])
-        return state, 1
-
-    def get_error_bounds(self, first_step_index, step_count):
-        return 1, step_count * 1e-13
-"""
-# Reads a file of NAME.d/. Unlike `cooling`, it is archived as the release compiled it.
-DATA_PLUGIN = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <parareal/model.h>
-#include <stdio.h>
-#include <string.h>
-
-static double flux;
-
-static int32_t create(const PararealConfig* config, PararealModelInfo* info, void** self) {
-  Dl_info library;
-  char path[4096];
-  if (!dladdr(&flux, &library)) return 1;
-  const int stem_size = (int)(strlen(library.dli_fname) - strlen(".so"));
-  snprintf(path, sizeof(path), "%.*s.d/flux.txt", stem_size, library.dli_fname);
-  FILE* file = fopen(path, "r");
-  if (!file) return 1;
-  const int value_count = fscanf(file, "%lf", &flux);
-  fclose(file);
-  info->value_count = 2;
-  info->step_duration_s = 600;
-  return value_count != 1;
-}
-
-static int32_t write_initial_state(void* self, double* state) {
-  state[0] = state[1] = 1;
-  return 0;
-}
-
-static int32_t advance_fine(void* self, double* state, int64_t first, int64_t count) {
-  for (int64_t step = first; step < first + count; ++step) {
-    state[step % 2] += flux - 1e-3 * state[0];
-  }
-  return 0;
-}
-
-const PararealModel* parareal_get_model(void) {
-  static const PararealModel model = {
-      .abi_version = PARAREAL_MODEL_ABI_VERSION, .name = "heater", .version = "1", .create = create,
-      .write_initial_state = write_initial_state, .advance_fine = advance_fine};
-  return &model;
-}
-"""
-MODEL_FILES = {
-    "decay.model.py": PYTHON_MODEL,
-    "decay_rates.py": "RATE = 1e-4\n",
-    "reservoir.model.py": DATA_PYTHON_MODEL,
-    "reservoir_rate.txt": "2e-4\n",
-    "reservoir.d/levels.txt": "1 2 4\n",
-    "heater.c": DATA_PLUGIN,
-    "heater.d/flux.txt": "0.003\n",
-}
-DATA_PYTHON_TABLE = {
-    "name": "reservoir",
-    "inputs": {"depth": {"path": "currents.nc", "variable": "depth"}},
 }
 DATED_INPUT_MODEL = REAL_INPUT_MODEL | {
     "start_date": "2021-03-02",
@@ -181,8 +55,6 @@ MEANS = {"output": {"means": "day", "sampling": "hour"}}
 # Each has a complete and an unfinished run.
 JOBS_WITH_FILES = {
     "dated-input-means": {"tolerance": 1e-3, "model": DATED_INPUT_MODEL} | MEANS,
-    "plugin-data-means": {"tolerance": 0, "model": {"name": "heater"}} | MEANS,
-    "python-data": {"tolerance": 1e-4, "model": DATA_PYTHON_TABLE},
 }
 
 
@@ -226,13 +98,6 @@ def write_dated_forcing(path):
         temperature[:] = 30 - y / 3 + np.sin(x / 7 + day / 3)
 
 
-def write_models(directory):
-    for name, content in MODEL_FILES.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text(content)
-    compile_library(directory / "heater.so", DATA_PLUGIN, "-O2", "-ffp-contract=off")
-
-
 def submit_job(cluster, job_directory, name, keys):
     """The run's name is also its request ID and the stem of its job file."""
     job_path = write_job(job_directory / f"{name}.toml", **BASE_JOB | keys)
@@ -259,17 +124,13 @@ def create_ended_runs(cluster, job_directory):
         deleted_run_ids.append(submit_job(cluster, job_directory, f"{name}-deleted", keys))
         cluster.run("wait", deleted_run_ids[-1])
         cluster.run("delete", deleted_run_ids[-1])
-    for name, model in {"real-input": REAL_INPUT_MODEL, "plugin": PLUGIN_MODEL}.items():
-        keys = {"tolerance": 1e-3, "model": model}
-        cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
+    keys = {"tolerance": 1e-3, "model": REAL_INPUT_MODEL}
+    cluster.run("wait", submit_job(cluster, job_directory, "real-input-complete", keys))
     keys = {"tolerance": 1e-4, "splitting": False} | MEANS
     run_id = submit_job(cluster, job_directory, "means-complete", keys)
     cluster.run("wait", run_id)
     keys |= {"continue_from": run_id, "model": {}}
     cluster.run("wait", submit_job(cluster, job_directory, "continued-means-complete", keys))
-    cluster.run(
-        "wait", submit_job(cluster, job_directory, "python-means-complete", PYTHON_JOB | MEANS)
-    )
     # Without [output], and so without means.
     del keys["output"]
     cluster.run("wait", submit_job(cluster, job_directory, "continued-complete", keys))
@@ -277,8 +138,6 @@ def create_ended_runs(cluster, job_directory):
         cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
     keys = {"tolerance": 0, "retention_days": 36500}
     cluster.run("wait", submit_job(cluster, job_directory, "retained-complete", keys))
-    keys = {"tolerance": 0, "model": DATA_PYTHON_TABLE | {"failing_step": 1000}}
-    cluster.run("wait", submit_job(cluster, job_directory, "python-data-failed", keys), exit_code=1)
     keys = {"tolerance": 1e-4, "splitting": False} | MEANS | SLOW_COST
     run_id = submit_job(cluster, job_directory, "means-cancelled", keys)
     cluster.wait_for_slices(run_id, 2)
@@ -303,21 +162,14 @@ def create_unfinished_runs(cluster, job_directory):
     first_job_path = job_directory / "serial-complete.toml"
     cluster.run("serial", first_job_path, "--step", 100, "--raw", job_directory)
     jobs = JOBS_WITH_FILES | {
-        "plugin": {"tolerance": 0, "model": PLUGIN_MODEL},
-        "python": PYTHON_JOB | {"tolerance": 0, "tolerances": {}},
         "real-input-means": {"tolerance": 1e-3, "model": REAL_INPUT_MODEL} | MEANS,
         "retained": {"tolerance": 0, "retention_days": 14},
         **{name: keys | CONTINUATION for name, keys in ITERATIONS.items()},
     }
     jobs = {f"{name}-unfinished": keys | SLOW_COST for name, keys in jobs.items()}
     run_ids = submit_jobs(cluster, job_directory, jobs)
-    queued_jobs = {
-        f"continued-{name}-queued": {"tolerance": 0, "continue_from": run_id, "model": {}}
-        for name, run_id in [
-            ("python", run_ids["python-unfinished"]),
-            ("means", run_ids["real-input-means-unfinished"]),
-        ]
-    }
+    source = run_ids["real-input-means-unfinished"]
+    queued_jobs = {"continued-means-queued": {"tolerance": 0, "continue_from": source, "model": {}}}
     submit_jobs(cluster, job_directory, queued_jobs)
     for run_id in run_ids.values():
         cluster.wait_for_slices(run_id, 1)
@@ -362,7 +214,6 @@ def main():
         (directory / "jobs").mkdir()
         write_currents(directory / "jobs" / "currents.nc")
         write_dated_forcing(directory / "jobs" / "dated.nc")
-        write_models(directory / "models")
         write_manifest(directory)
         with start_stored_cluster(directory, "--solve-slots", 24) as cluster:
             deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
