@@ -12,7 +12,7 @@
 namespace parareal {
 
 // The version of the whole data directory.
-inline constexpr int kDiskFormatVersion = 5;
+inline constexpr int kDiskFormatVersion = 6;
 // The first version with checksums. They are seeded with the version, so that no release salvages
 // the rows of a later one.
 inline constexpr int kMinChecksummedFormatVersion = 2;

@@ -12,7 +12,7 @@
 
 namespace parareal {
 
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 
 // Where the reply to a call goes.
 struct Caller {
