@@ -1,8 +1,12 @@
 #include "netcdf/file/conventions.h"
 
+#include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <sstream>
 #include <utility>
+#include <vector>
 
 #include "netcdf/file/text.h"
 
@@ -17,6 +21,29 @@ std::optional<Direction> find_positive_direction(const Variable& variable,
   if (!is_one_of(name, {"up", "down"})) return std::nullopt;
   return Direction{name == "up" ? -1.0 : 1.0, has_key ? options.key_sources.at("positive")
                                                       : describe_attribute(variable, "positive")};
+}
+
+// `ncks -A` moves the history of its source to the second attribute.
+std::string read_history(const Variable& variable) {
+  return variable.get_global_attribute("history") + "\n" +
+         variable.get_global_attribute("history_of_appended_files");
+}
+
+std::vector<std::string> split_text(const std::string& text, const char* separators) {
+  std::vector<std::string> parts;
+  boost::split(parts, text, boost::is_any_of(separators));
+  return parts;
+}
+
+// `argument` may be a hyperslab of NCO: dimension,first,last,stride[,subcycle].
+bool has_annual_stride(const std::string& argument) {
+  const std::vector<std::string> fields = split_text(argument, ",");
+  if (fields.size() < 4 || !is_one_of(fields[3], {"12", "360", "365", "366"}) ||
+      (!contains_any(normalize_spelling(fields[0]), {"time", "record"}) &&
+       !is_one_of(normalize_spelling(fields[0]), {"t", "-dt"}))) {
+    return false;
+  }
+  return fields.size() == 4 || fields[3] != fields[4];
 }
 
 }  // namespace
@@ -61,12 +88,51 @@ std::string find_climatology_attribute(const Variable& variable, const Variable&
 }
 
 bool has_history_of(const Variable& variable, std::initializer_list<std::string_view> names) {
-  // `ncks -A` moves the history of its source to the second attribute.
-  return contains_any(variable.get_global_attribute("history"), names) ||
-         contains_any(variable.get_global_attribute("history_of_appended_files"), names);
+  return contains_any(read_history(variable), names);
+}
+
+RecordAveraging identify_record_averaging(const Variable& variable) {
+  bool has_mean = false, has_stride = false;
+  // The history starts with the latest command, so a selection follows the mean of its result.
+  for (const std::string& line : split_text(read_history(variable), "\n")) {
+    if (!has_mean && contains_any(line, {"settaxis"})) break;
+    bool is_ncwa = false;
+    for (const std::string& word : split_text(line, " \t\"'")) {
+      const std::string name = word.substr(word.rfind('/') + 1);
+      is_ncwa |= name == "ncwa";
+      has_mean |= name == "ncra" || (is_ncwa && !name.ends_with(".nc") &&
+                                     contains_any(normalize_spelling(name), {"time"}));
+      has_stride |= has_mean && has_annual_stride(word);
+    }
+  }
+  if (has_stride) return RecordAveraging::kStrided;
+  return has_mean ? RecordAveraging::kUnstrided : RecordAveraging::kNone;
+}
+
+std::string find_monthly_resampling(const Variable& variable) {
+  if (variable.get_normalized_attribute("GRIB_stepType") == "accum")
+    return "the " + describe_attribute(variable, "GRIB_stepType");
+  for (const std::string& word : split_text(read_history(variable), " \t\n,-/.(")) {
+    for (const std::string_view period : {"mon", "day", "timsel"}) {
+      if (word.starts_with(period) && is_one_of(word.substr(period.size()), {"mean", "avg", "sum"}))
+        return fmt::format("the {} in the history", word);
+    }
+    if (word == "ncra" && identify_record_averaging(variable) != RecordAveraging::kStrided)
+      return "the ncra in the history";
+  }
+  return "";
 }
 
 InputResult<Direction> find_flux_direction(const Variable& variable, const InputOptions& options) {
+  const std::vector<KeyChoice> choices = {
+      options.make_choice("positive", R"("down")", "a positive value warms the ocean, as in ERA5"),
+      options.make_choice("positive", R"("up")", "a positive value cools the ocean")};
+  if (options.has_implied_direction && variable.get_normalized_attribute("positive") == "up") {
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument, "the {} contradicts the {}",
+                   describe_attribute(variable, "positive"), options.key_sources.at("convention")),
+        {choices.back()});
+  }
   if (const auto direction = find_positive_direction(variable, options)) return *direction;
   const std::string standard_name = variable.get_normalized_attribute("standard_name");
   if (contains_any(standard_name, {"downward"}))
@@ -78,10 +144,7 @@ InputResult<Direction> find_flux_direction(const Variable& variable, const Input
                 "such names too",
                 describe_attribute(variable, "standard_name"))
           : "no attribute gives the direction of the flux";
-  return InputError(
-      {ErrorCode::kInvalidArgument, cause},
-      {options.make_choice("positive", R"("down")", "a positive value warms the ocean, as in ERA5"),
-       options.make_choice("positive", R"("up")", "a positive value cools the ocean")});
+  return InputError({ErrorCode::kInvalidArgument, cause}, choices);
 }
 
 std::optional<Direction> find_depth_direction(const Variable& variable,

@@ -12,6 +12,10 @@ namespace parareal::netcdf {
 // does not locate them.
 enum class TimeMethod { kUndeclared, kInstant, kStatistic };
 
+// Whether NCO has averaged records, and with them their stamps and bounds. A stride of a year
+// selects, for example, all Januaries.
+enum class RecordAveraging { kNone, kUnstrided, kStrided };
+
 struct Direction {
   double sign;         // 1 if values are positive down, and -1 if up.
   std::string source;  // As in Decision.
@@ -27,6 +31,11 @@ std::string find_climatology_attribute(const Variable& variable, const Variable&
 
 // A history may be incomplete or describe another variable, so use it only to refuse a file.
 bool has_history_of(const Variable& variable, std::initializer_list<std::string_view> names);
+
+RecordAveraging identify_record_averaging(const Variable& variable);
+// Returns the evidence that `variable` is not ERA5's monthly product, but a mean or sum that a tool
+// computed from shorter records. It is empty if there is none.
+std::string find_monthly_resampling(const Variable& variable);
 
 InputResult<Direction> find_flux_direction(const Variable& variable, const InputOptions& options);
 std::optional<Direction> find_depth_direction(const Variable& variable,

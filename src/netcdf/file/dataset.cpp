@@ -188,6 +188,22 @@ std::optional<Variable> Variable::find_related_variable(const std::string& name)
   return Variable(group_id, variable_id);
 }
 
+std::vector<Variable> Variable::list_related_scalars() const {
+  const auto lock = lock_netcdf_library();
+  int variable_count = 0;
+  nc_inq_nvars(file_id_, &variable_count);
+  const auto is_scalar_dimension = [&](const Dimension& dimension) {
+    return dimension.length == 1 && has_dimension(dimension);
+  };
+  std::vector<Variable> scalars;
+  for (int id = 0; id < variable_count; ++id) {
+    Variable other(file_id_, id);
+    if (id != variable_id_ && std::ranges::all_of(other.dimensions_, is_scalar_dimension))
+      scalars.push_back(std::move(other));
+  }
+  return scalars;
+}
+
 std::optional<Variable> Variable::find_bounds_variable(const char* attribute_name) const {
   return find_related_variable(get_text_attribute(attribute_name));
 }
@@ -327,10 +343,15 @@ void Variable::unpack_values(std::span<double> values) const {
   const double scale = get_first_or(get_numeric_attribute("scale_factor"), 1);
   const double offset = get_first_or(get_numeric_attribute("add_offset"), 0);
   if (scale == 1 && offset == 0) return;
-  const bool is_float = type_ != NC_DOUBLE && get_attribute_type("scale_factor") != NC_DOUBLE &&
-                        get_attribute_type("add_offset") != NC_DOUBLE;
+  const std::array types{type_, get_attribute_type("scale_factor"),
+                         get_attribute_type("add_offset")};
+  const auto is_exact = [](double number) { return static_cast<float>(number) == number; };
+  // Float would round an integer of over 24 bits.
+  const bool is_float = std::ranges::count(types, NC_FLOAT) > 0 &&
+                        std::ranges::count(types, NC_DOUBLE) == 0 && is_exact(scale) &&
+                        is_exact(offset);
   for (double& value : values) {
-    value = is_float
+    value = is_float && is_exact(value)
                 ? static_cast<float>(value) * static_cast<float>(scale) + static_cast<float>(offset)
                 : value * scale + offset;
   }

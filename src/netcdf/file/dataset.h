@@ -53,6 +53,8 @@ class Variable {
 
   // `name` is a path, or is searched in the variable's group and then in that group's ancestors.
   std::optional<Variable> find_related_variable(const std::string& name) const;
+  // The other variables of its group that have one value, and no dimension that this one lacks.
+  std::vector<Variable> list_related_scalars() const;
   // Returns the variable that the attribute names.
   std::optional<Variable> find_bounds_variable(const char* attribute_name) const;
   // Returns the values of such a variable as [point][2], whatever the order of its dimensions.

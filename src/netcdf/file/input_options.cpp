@@ -121,7 +121,11 @@ bool is_same_name(std::string first, std::string second) {
 
 // The keys that the job sets itself take precedence.
 void apply_era5_flux_convention(double period_s, InputOptions& options) {
-  if (!options.period_s && !options.has_interval_period) options.period_s = period_s;
+  if (!options.period_s && !options.has_interval_period) {
+    options.period_s = period_s;
+    options.has_implied_daily_period = !options.expects_hourly_stamps;
+  }
+  options.has_implied_direction = options.positive.empty();
   if (options.positive.empty()) options.positive = "down";
   if (!options.missing_values) options.missing_values.emplace();
   for (const char* key : {"period_s", "positive", "missing_value"})
@@ -238,6 +242,10 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
   for (const char* key : {"repeat", "max_gap_days", "series"}) {
     reader.require(!table.contains(key) || !is_one_of(name, {"initial_temperature", "bathymetry"}),
                    key, "this key only for an input that varies in time");
+  }
+  for (const char* key : {"convention", "time_stamp", "period_s"}) {
+    reader.require(!table.contains(key) || name != "bathymetry", key,
+                   "this key only for an input that has a date");
   }
   RETURN_IF_ERROR(reader.get_status());
   for (const auto& [key, value] : table.items())

@@ -97,6 +97,9 @@ struct InputOptions {
   bool expects_hourly_stamps = false;
   std::optional<double> period_s;    // Over which each value is averaged or accumulated.
   bool has_interval_period = false;  // period_s = "interval".
+  // An ERA5 convention, and no key of its own, gives period_s = 86400, or `positive`.
+  bool has_implied_daily_period = false;
+  bool has_implied_direction = false;
   std::optional<bool> repeat;
   double max_gap_days = 0;
   bool allows_missing = false;

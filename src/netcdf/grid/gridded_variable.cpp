@@ -27,6 +27,22 @@ bool has_index_values(const Variable& variable) {
          }) == values->end();
 }
 
+bool may_hold_date(const Variable& variable) {
+  return contains_any(variable.get_normalized_attribute("units"), {"since", "%y%m", "yyyymm"}) ||
+         is_one_of(normalize_spelling(variable.get_name()), {"time", "date", "month", "dayofyear"});
+}
+
+// xarray names a scalar coordinate in the global attribute if the variable has its own, and ncwa
+// names it in cell_methods.
+bool is_scalar_coordinate(const Variable& variable, const Variable& scalar) {
+  std::istringstream words(variable.get_global_attribute("coordinates") + " " +
+                           variable.get_text_attribute("cell_methods"));
+  for (std::string word; words >> word;) {
+    if (word.substr(0, word.find_first_of(":,")) == scalar.get_name()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
@@ -69,7 +85,14 @@ std::vector<Variable> GriddedVariable::list_coordinates() const {
 std::optional<TimeCoordinate> GriddedVariable::find_time_coordinate() const {
   const Dimension* dimension =
       positions_[kTime] ? &variable_.get_dimensions()[*positions_[kTime]] : nullptr;
-  return choose_time_coordinate(variable_, dimension, list_coordinates());
+  std::vector<Variable> coordinates = list_coordinates();
+  std::optional<TimeCoordinate> time = choose_time_coordinate(variable_, dimension, coordinates);
+  if (time || get_length(kTime) > 1) return time;
+  // Tools that remove the time dimension may leave its coordinate as a variable of the file.
+  for (const Variable& scalar : variable_.list_related_scalars()) {
+    if (identify_axis({}, scalar) != kTime || may_hold_date(scalar)) coordinates.push_back(scalar);
+  }
+  return choose_time_coordinate(variable_, dimension, coordinates);
 }
 
 // Returns the variable named after the dimension, or else an auxiliary coordinate along it. A
@@ -207,6 +230,9 @@ Result<void> GriddedVariable::check_positions(const GridWeights& weights) const 
 Result<void> GriddedVariable::check_only_level() const {
   for (const Variable& coordinate : list_coordinates()) {
     RETURN_IF_ERROR(check_surface_level(coordinate));
+  }
+  for (const Variable& scalar : variable_.list_related_scalars()) {
+    if (is_scalar_coordinate(variable_, scalar)) RETURN_IF_ERROR(check_surface_level(scalar));
   }
   return {};
 }

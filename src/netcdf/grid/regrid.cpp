@@ -167,9 +167,13 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
     axis = *std::move(selection);
   }
   std::vector<double> edges = compute_edges(axis.coordinates);
+  // An edge that is extrapolated above the surface shows that the levels are no centres of layers.
+  const double first_point = axis.coordinates.front();
+  if (kind == kDepth && first_point > 2 * kMaxSurfaceDepthM && edges.front() < -0.05 * first_point)
+    edges.front() = first_point - kMaxSurfaceDepthM;
   if (!axis.bounds.empty()) {
     const double top_m = axis.bounds.front().first;
-    if (top_m <= axis.coordinates.front()) edges.front() = top_m;
+    if (top_m <= first_point) edges.front() = top_m;
     edges.back() = std::max(edges.back(), axis.bounds.back().second);
   }
   RETURN_IF_ERROR(check_coverage(kind, edges, target));

@@ -56,6 +56,12 @@ KeyChoice make_fraction_choice(const InputOptions& options, double fraction) {
 
 }  // namespace
 
+double measure_dry_fraction(const TargetGrid& grid, std::span<const double> layer_edges_m,
+                            const BasinInputs& basin, double max_depth_m) {
+  const DryFractions fractions = measure_dry_fractions(grid, layer_edges_m, basin, max_depth_m);
+  return std::min(1.0, fractions.within_layers + fractions.below_layers);
+}
+
 InputResult<double> check_dry_fraction(const OceanField& reference, const InputOptions& bathymetry,
                                        const Region& region, const TargetGrid& grid,
                                        std::span<const double> layer_edges_m,

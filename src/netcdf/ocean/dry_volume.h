@@ -5,6 +5,10 @@
 
 namespace parareal::netcdf {
 
+// As check_dry_fraction, for the water above `max_depth_m` and without a limit.
+double measure_dry_fraction(const TargetGrid& grid, std::span<const double> layer_edges_m,
+                            const BasinInputs& basin, double max_depth_m);
+
 // Returns the fraction of the water's volume that has no initial temperature, or that lies below
 // the last layer of `reference`, the three-dimensional input that gives the grid. Water that
 // `region` excludes does not count. Fails above the key max_dry_fraction.

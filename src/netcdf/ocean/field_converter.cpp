@@ -7,6 +7,7 @@
 #include "netcdf/file/value_mask.h"
 #include "netcdf/ocean/field_regridder.h"
 #include "netcdf/ocean/land_constant.h"
+#include "netcdf/ocean/land_value.h"
 #include "netcdf/ocean/zero_check.h"
 
 namespace parareal::netcdf {
@@ -17,19 +18,6 @@ Interval convert_to_file_units(Interval range, const UnitConversion& conversion)
   const auto [minimum, maximum] = std::minmax(
       {(range.first - conversion.offset) * scale, (range.last - conversion.offset) * scale});
   return {minimum, maximum};
-}
-
-// `masked` and `unmasked` are the same records, with and without the land value as a missing value.
-// It stays missing on land and in the means of coastal cells, and is data elsewhere.
-RegriddedField restore_water_values(RegriddedField masked, const RegriddedField& unmasked,
-                                    const WaterMask& water) {
-  for (size_t index = 0; index < masked.values.size(); ++index) {
-    const WaterPoint& point = water[index % water.size()];
-    const bool is_offshore = point.is_interior && point.wet_fraction == 1;
-    if (is_offshore || (point.wet_fraction > 0 && std::isnan(masked.values[index])))
-      masked.values[index] = unmasked.values[index];
-  }
-  return masked;
 }
 
 class FieldConverter {
@@ -87,11 +75,15 @@ class FieldConverter {
           "land_value needs the land within the cells, which the continued run does "
           "not record; repeat its model.inputs.bathymetry, or set missing_value instead");
     }
-    mask_.add_missing_value(options.land_value.value_or(zeros.get_zero()));
+    const double marker = options.land_value.value_or(zeros.get_zero());
+    mask_.add_missing_value(marker);
     InputResult<RegriddedField> masked = read_values(nullptr, [](double) {});
     RETURN_IF_ERROR(masked);
-    if (options.land_value) return restore_water_values(*std::move(masked), *unmasked, water);
+    const LandValueLocator locator(field_.type, grid_, water, *masked, *unmasked,
+                                   conversion_.convert(marker));
+    if (options.land_value) return locator.restore_water_values();
     RETURN_IF_ERROR(zeros.check_land(*masked, *unmasked));
+    RETURN_IF_ERROR(zeros.check_neighbours(locator));
     return unmasked;
   }
 

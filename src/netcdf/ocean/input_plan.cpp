@@ -73,7 +73,10 @@ class ConversionPlanner {
     const InputOptions& options = file.options;
     InputResult<UnitConversion> conversion = decide_units(file);
     RETURN_IF_ERROR(conversion);
-    if (conversion->is_accumulated) RETURN_IF_ERROR(decide_period(options));
+    if (conversion->is_accumulated) {
+      RETURN_IF_ERROR(check_implied_period(file, records));
+      RETURN_IF_ERROR(decide_period(options));
+    }
     bool is_sign_declared = true;
     if (file.type.quantity == Quantity::kHeatFlux) {
       const InputResult<Direction> direction = find_flux_direction(variable, options);
@@ -129,6 +132,23 @@ class ConversionPlanner {
     return conversion;
   }
 
+  // Only ERA5's own monthly product holds the energy of a day.
+  InputResult<void> check_implied_period(const OceanField& file,
+                                         std::span<SelectedRecord* const> records) const {
+    if (!file.options.has_implied_daily_period) return {};
+    std::string evidence = find_monthly_resampling(file.source.get_variable());
+    for (const SelectedRecord* record : records) {
+      if (evidence.empty() && !record->date.empty() &&
+          plan_.calendar.get_date(record->stamp).day != 1) {
+        evidence = "the stamp " + format_day_number(plan_.calendar, record->stamp);
+      }
+    }
+    if (evidence.empty()) return {};
+    return request_period(file.options, plan_.records)
+        .add_context(fmt::format("{} shows that this is not the monthly product of the {}",
+                                 evidence, file.options.key_sources.at("convention")));
+  }
+
   InputResult<void> decide_period(const InputOptions& options) {
     if (plan_.decisions.contains("period")) return {};
     if (!options.period_s &&
@@ -145,18 +165,48 @@ class ConversionPlanner {
   InputPlan& plan_;
 };
 
-InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index) {
+// period_s divides an energy, or is the length of a record that is stamped at a limit.
+Result<void> check_period_use(const InputOptions& options, const InputPlan& plan) {
+  const bool is_stamped_at_limit = options.time_reading == TimeReading::kStampAtStart ||
+                                   options.time_reading == TimeReading::kStampAtEnd;
+  // An ERA5 convention also serves fluxes in W/m^2, and a tool may have divided declared energies.
+  if ((!options.period_s && !options.has_interval_period) || plan.decisions.contains("period") ||
+      is_stamped_at_limit || options.has_implied_daily_period || !options.units.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the {} has no effect; expected it only for values in J/m^2, or with "
+                    "time_stamp = \"start\" or \"end\"",
+                    options.key_sources.at("period_s"));
+}
+
+InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index,
+                                            double spacing_360_days) {
   // The neighbouring records show the length of the interval.
   const size_t first_index = record_index == 0 ? 0 : record_index - 1;
   const size_t end_index = std::clamp<size_t>(field.source.get_length(kTime), 1, record_index + 2);
   const size_t index = record_index - first_index;
   const Result<RecordTimes> times =
       field.source.read_record_times(first_index, end_index - first_index);
-  if (!times)
-    return InputError(times.error(),
+  const auto request_date = [](const Error& cause) {
+    return InputError(cause,
                       {{"model", "start_date", R"("0001-01-01")", "or any other date of step 0"}});
+  };
+  if (!times) return request_date(times.error());
+  if (times->record_averaging == RecordAveraging::kStrided) {
+    return request_date(
+        {ErrorCode::kInvalidArgument,
+         "the history has an ncra with a stride of a year, which also averages the stamps"});
+  }
   const InputResult<RecordCentres> centres = locate_record_centres(*times, field.options, index);
   if (centres) {
+    if (const std::optional<std::string> date = find_displaced_date(
+            times->calendar, centres->records[index].day_number, 0.05 * spacing_360_days)) {
+      return InputError(
+          {ErrorCode::kInvalidArgument, "its calendar 360_day has other months than the model's"},
+          {{"model", "start_date", fmt::format("\"{}\"", *date),
+            "where the forcing of the record's date applies"}});
+    }
     return Decision{format_start_date(times->calendar, centres->records[index].day_number),
                     fmt::format("initial_temperature lies at {}: {}", centres->decision.reading,
                                 centres->decision.source)};
@@ -183,12 +233,15 @@ InputResult<InputPlan> plan_input(const OceanField& field) {
       return planner.add_conversions(file, entry.second);
     }));
   }
+  RETURN_IF_ERROR(check_period_use(field.options, *plan));
   return plan;
 }
 
-InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan) {
-  if (!field.source.has_time_coordinate()) return Decision();
-  InputResult<Decision> date = locate_initial_record(field, plan.records.front().index);
+InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan,
+                                        double spacing_360_days) {
+  if (!field.source.has_time_coordinate() && !field.options.time_reading) return Decision();
+  InputResult<Decision> date =
+      locate_initial_record(field, plan.records.front().index, spacing_360_days);
   if (date) return date;
   return add_input_context(field.options,
                            date.error().add_context("the date of step 0 is unknown"));

@@ -12,6 +12,9 @@ InputResult<InputPlan> plan_input(const OceanField& field);
 
 // Returns the date of the one record of `plan`, as the reading of a Decision on model.start_date.
 // It is empty if the file gives the record none. An error always has choices.
-InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan);
+// `spacing_360_days` is the shortest spacing of the job's forcing in the calendar 360_day, or
+// infinite.
+InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan,
+                                        double spacing_360_days);
 
 }  // namespace parareal::netcdf

@@ -14,12 +14,13 @@ double get_max_missing_share(const OceanFieldType& type) { return type.has_depth
 
 class RecordChecker {
  public:
-  RecordChecker(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,
-                std::vector<bool> has_any_value, bool is_dated)
-      : field_(field),
+  RecordChecker(const OceanFieldType& type, const InputOptions& options, const TargetGrid& grid,
+                const WaterMask& mask, std::vector<bool> has_any_value, bool is_dated)
+      : type_(type),
+        options_(options),
         grid_(grid),
         mask_(mask),
-        columns_(list_columns(field.type, grid)),
+        columns_(list_columns(type, grid)),
         has_any_value_(std::move(has_any_value)),
         is_dated_(is_dated) {}
 
@@ -41,11 +42,11 @@ class RecordChecker {
   }
 
   Result<void> check_record(std::span<const double> record) const {
-    if (!field_.type.is_on_edges) return check_columns(record, 0, columns_.size(), "the water");
+    if (!type_.is_on_edges) return check_columns(record, 0, columns_.size(), "the water");
     size_t begin = 0;
     for (size_t edge = 0; edge < kEdgeNames.size(); ++edge) {
       const size_t end = begin + get_edge_window(grid_, edge).count_columns();
-      if (field_.options.is_edge_open[edge]) {
+      if (options_.is_edge_open[edge]) {
         RETURN_IF_ERROR(check_columns(
             record, begin, end, fmt::format("the water of the edge \"{}\"", kEdgeNames[edge])));
       }
@@ -59,15 +60,15 @@ class RecordChecker {
   const char* find_contradiction(std::span<const double> record, size_t point) const {
     const size_t point_below = point + columns_.size();
     // A climatology of surface observations lacks some months in remote cells.
-    const bool has_fixed_mask = field_.type.has_depth || (is_dated_ && mask_[point].is_interior);
+    const bool has_fixed_mask = type_.has_depth || (is_dated_ && mask_[point].is_interior);
     if (has_fixed_mask && has_any_value_[point]) return "another record has one";
     if (point_below < record.size() && mask_[point_below].wet_fraction > 0 &&
         !std::isnan(record[point_below])) {
       return "the level below has one";
     }
-    const std::vector<double>& wall_flags = field_.options.wall_flags;
+    const std::vector<double>& wall_flags = options_.wall_flags;
     if (point < wall_flags.size() && wall_flags[point] != 0) return nullptr;
-    if (field_.options.are_edges_listed && point < columns_.size()) return "`edges` lists it";
+    if (options_.are_edges_listed && point < columns_.size()) return "`edges` lists it";
     return nullptr;
   }
 
@@ -82,7 +83,7 @@ class RecordChecker {
         if (const char* contradiction = find_contradiction(record, point)) {
           return make_error(ErrorCode::kInvalidArgument,
                             "has a missing value in {} at {}, although {}", region_name,
-                            format_point(point), contradiction);
+                            format_point(type_, grid_, point), contradiction);
         }
         const bool is_offshore = mask_[point].is_interior || has_any_value_[point];
         if (++missing_count == 1 || is_offshore) example = point;
@@ -90,25 +91,15 @@ class RecordChecker {
       }
     }
     // An edge may lie along a coast.
-    const bool is_empty =
-        missing_count > 0 && missing_count == wet_count && !field_.type.is_on_edges;
-    if (!is_empty && offshore_count <= get_max_missing_share(field_.type) * wet_count) return {};
+    const bool is_empty = missing_count > 0 && missing_count == wet_count && !type_.is_on_edges;
+    if (!is_empty && offshore_count <= get_max_missing_share(type_) * wet_count) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "has missing values at {} of {} points in {}, such as {}", missing_count,
-                      wet_count, region_name, format_point(example));
+                      wet_count, region_name, format_point(type_, grid_, example));
   }
 
-  std::string format_point(size_t point) const {
-    const size_t column = columns_[point % columns_.size()];
-    const size_t nx = grid_[kLongitude].size();
-    return fmt::format("longitude {:g}, latitude {:g}", grid_[kLongitude][column % nx],
-                       grid_[kLatitude][column / nx]) +
-           (field_.type.has_depth
-                ? fmt::format(", depth {:g} m", grid_[kDepth][point / columns_.size()])
-                : "");
-  }
-
-  const OceanField& field_;
+  const OceanFieldType& type_;
+  const InputOptions& options_;
   const TargetGrid& grid_;
   const WaterMask& mask_;
   std::vector<size_t> columns_;
@@ -118,11 +109,19 @@ class RecordChecker {
 
 }  // namespace
 
+Result<void> check_converted_presence(const OceanFieldType& type, const InputOptions& options,
+                                      const TargetGrid& grid, const WaterMask& mask,
+                                      const std::vector<bool>& has_any_value, bool is_dated,
+                                      std::span<const double> record) {
+  return RecordChecker(type, options, grid, mask, has_any_value, is_dated).check_record(record);
+}
+
 InputResult<void> check_record_presence(const OceanField& field, const TargetGrid& grid,
                                         const WaterMask& mask,
                                         const std::vector<bool>& has_any_value,
                                         const MergedRecord& record) {
-  RecordChecker checker(field, grid, mask, has_any_value, /*is_dated=*/record.source->time >= 1);
+  RecordChecker checker(field.type, field.options, grid, mask, has_any_value,
+                        /*is_dated=*/record.source->time >= 1);
   if (!field.type.can_vary_in_time) {
     RETURN_IF_ERROR(visit_file(field, record.source->path, [&](const OceanField& file) {
       checker.add_adjacent_records(file, *record.source);

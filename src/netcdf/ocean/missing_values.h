@@ -11,4 +11,10 @@ InputResult<void> check_record_presence(const OceanField& field, const TargetGri
                                         const std::vector<bool>& has_any_value,
                                         const MergedRecord& record);
 
+// The same without the input's files. The message lacks a subject.
+Result<void> check_converted_presence(const OceanFieldType& type, const InputOptions& options,
+                                      const TargetGrid& grid, const WaterMask& mask,
+                                      const std::vector<bool>& has_any_value, bool is_dated,
+                                      std::span<const double> record);
+
 }  // namespace parareal::netcdf

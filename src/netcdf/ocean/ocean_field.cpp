@@ -55,4 +55,15 @@ std::vector<size_t> list_columns(const OceanFieldType& type, const TargetGrid& g
   return columns;
 }
 
+std::string format_point(const OceanFieldType& type, const TargetGrid& grid, size_t point) {
+  const std::vector<size_t> columns = list_columns(type, grid);
+  const size_t column = columns[point % columns.size()];
+  const size_t nx = grid[kLongitude].size();
+  return fmt::format("longitude {:g}, latitude {:g}", grid[kLongitude][column % nx],
+                     grid[kLatitude][column / nx]) +
+         (type.has_depth && !grid[kDepth].empty()
+              ? fmt::format(", depth {:g} m", grid[kDepth][point / columns.size()])
+              : "");
+}
+
 }  // namespace parareal::netcdf

@@ -83,4 +83,7 @@ GridWindow get_edge_window(const TargetGrid& grid, size_t edge_index);
 // Returns the column index, y * nx + x, of each point of one level of an input.
 std::vector<size_t> list_columns(const OceanFieldType& type, const TargetGrid& grid);
 
+// The coordinates of a point of one record, for messages.
+std::string format_point(const OceanFieldType& type, const TargetGrid& grid, size_t point);
+
 }  // namespace parareal::netcdf

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "netcdf/ocean/dry_volume.h"
@@ -28,35 +29,11 @@ Result<void> check_ocean_input_names(const json& tables) {
   return {};
 }
 
-TargetGrid get_existing_grid(const InputArrays& arrays) {
-  TargetGrid grid;
-  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
-    if (arrays.contains(kAxisNames[kind])) grid[kind] = arrays.at(kAxisNames[kind]).values;
-  }
-  return grid;
-}
-
 // Whether `grid` has every axis of `axes` that is not empty.
 bool is_part_of_grid(const TargetGrid& axes, const TargetGrid& grid) {
   return std::ranges::equal(axes, grid, [](const auto& axis, const auto& grid_axis) {
     return axis.empty() || axis == grid_axis;
   });
-}
-
-BasinInputs get_existing_basin(const InputArrays& arrays) {
-  BasinInputs basin{};
-  if (arrays.contains("bathymetry")) basin.bathymetry.values = arrays.at("bathymetry").values;
-  std::vector<float>& fractions = basin.bathymetry.valid_fractions;
-  if (const auto entry = arrays.find(kWetFractionName); entry != arrays.end()) {
-    fractions.assign(entry->second.values.begin(), entry->second.values.end());
-  } else {
-    for (const double depth_m : basin.bathymetry.values) fractions.push_back(depth_m > 0 ? 1 : 0);
-    basin.lacks_wet_fractions = !fractions.empty();
-  }
-  if (arrays.contains("initial_temperature")) {
-    basin.initial_temperature = arrays.at("initial_temperature").values;
-  }
-  return basin;
 }
 
 // Plans all inputs before it reads the values of any.
@@ -144,6 +121,11 @@ class OceanReader {
     for (const AxisKind kind : {kDepth, kLatitude, kLongitude})
       add_axis(kAxisNames[kind], (*grid)[kind]);
     add_axis("depth_bounds", layers->edges_m);
+    // The caller compares the layers, which an absent array also defines.
+    if (existing_arrays_.contains("depth_bounds") && layers->edges_m.empty() &&
+        !layers->has_lost_bounds && !(*grid)[kDepth].empty()) {
+      add_axis("depth_bounds", ocean_heat::make_depth_axis((*grid)[kDepth], {}).faces_m);
+    }
     if (!is_new_grid()) return {};
     grid_ = *grid;
     json& report = result_.report["grid"] = describe_grid(grid_);
@@ -179,6 +161,18 @@ class OceanReader {
     RETURN_IF_ERROR(check_input_size(get_shape(input, record_count)));
     return check_input_size(
         std::vector{std::ssize(grid_[kLatitude]), std::ssize(grid_[kLongitude])});
+  }
+
+  // Without another input that marks land, the model would take all of it for water.
+  Result<void> check_land_value(const Input& input) const {
+    const std::optional<double>& value = input.field.options.land_value;
+    if (!value || !basin_.bathymetry.values.empty() || !basin_.initial_temperature.empty())
+      return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "land_value={0:g} needs the open water of a bathymetry or, for "
+        "forcing, an initial_temperature; expected such an input, or missing_value = [{0:g}]",
+        *value);
   }
 
   bool is_streamed(const Input* input) const {
@@ -219,11 +213,23 @@ class OceanReader {
     });
   }
 
+  // See read_initial_date.
+  double find_spacing_360_days() const {
+    double spacing_days = INFINITY;
+    for (const Input& input : inputs_) {
+      const std::vector<double> times = list_record_times(input.plan);
+      if (input.plan.calendar.get_kind() == Calendar::k360Day && times.size() > 1)
+        spacing_days = std::min(spacing_days, 365 * compute_median_spacing(times));
+    }
+    return spacing_days;
+  }
+
   InputResult<void> add_array(const Input& input) {
     const OceanField& field = input.field;
     const std::string& name = field.options.name;
     const std::vector<double> times = list_record_times(input.plan);
     RETURN_IF_ERROR(check_size(input, times.size()));
+    RETURN_IF_ERROR(check_land_value(input));
     FieldReader reader(field, input.plan, grid_, name == "bathymetry" ? BasinInputs() : basin_,
                        /*is_streamed=*/false);
     const Shape field_shape = get_field_shape(field.type, grid_, times.size());
@@ -247,7 +253,7 @@ class OceanReader {
     result_.arrays[name] = {shape, std::move(values)};
     if (name == "initial_temperature") {
       basin_.initial_temperature = result_.arrays[name].values;
-      result_.initial_date = read_initial_date(field, input.plan);
+      result_.initial_date = read_initial_date(field, input.plan, find_spacing_360_days());
     }
     return {};
   }
@@ -266,6 +272,8 @@ class OceanReader {
         if (has_new_key) RETURN_IF_ERROR(reopen_input(*input));
         if (const Result<void> size = check_size(*input, /*record_count=*/1); !size)
           return add_input_context(input->field.options, size.error());
+        if (const Result<void> land = check_land_value(*input); !land)
+          return add_input_context(input->field.options, land.error());
       }
       return consume_streams(inputs);
     });

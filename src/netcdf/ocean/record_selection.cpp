@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "netcdf/time/stamp_checks.h"
 #include "netcdf/time/time_axis.h"
 
 namespace parareal::netcdf {
@@ -93,6 +94,7 @@ InputResult<InputPlan> date_records(const std::vector<SelectedRecord>& records,
                                     const RecordTimes& times, const InputOptions& options) {
   const InputResult<Repetition> repetition = decide_repetition(times, options);
   RETURN_IF_ERROR(repetition);
+  RETURN_IF_ERROR(check_averaged_stamps(times, repetition->is_annual));
   const InputResult<RecordCentres> centres = locate_record_centres(times, options);
   RETURN_IF_ERROR(centres);
   const InputResult<Axis> axis = make_record_axis(*centres, repetition->is_annual, options);

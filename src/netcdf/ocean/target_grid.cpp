@@ -197,6 +197,7 @@ InputResult<Layers> select_layers(const OceanField& reference, const Region& reg
         "the file lacks the bounds variable that its depth axis names. If xarray or cdo dropped "
         "it, `ncks -A -v NAME` copies it from the original file");
   }
+  midway_layers.has_lost_bounds = axis->has_lost_bounds;
   if (axis->bounds.empty()) return midway_layers;
   std::vector<double> faces_m = {0};
   for (size_t level = 0; level < levels_m.size(); ++level) {

@@ -14,6 +14,7 @@ InputResult<TargetGrid> make_target_grid(const OceanField& reference, const Regi
 struct Layers {
   std::vector<double> edges_m;  // From the surface; empty if layers end midway between the levels.
   Decision decision;
+  bool has_lost_bounds = false;  // The file does not state its layers.
 };
 
 // Returns the layers of `levels_m`, the grid's levels. A continuation has no new grid, and keeps

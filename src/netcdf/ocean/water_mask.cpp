@@ -40,6 +40,30 @@ std::vector<size_t> compute_neighbourhood_minima(const std::vector<size_t>& valu
 
 }  // namespace
 
+TargetGrid get_existing_grid(const InputArrays& arrays) {
+  TargetGrid grid;
+  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
+    if (arrays.contains(kAxisNames[kind])) grid[kind] = arrays.at(kAxisNames[kind]).values;
+  }
+  return grid;
+}
+
+BasinInputs get_existing_basin(const InputArrays& arrays) {
+  BasinInputs basin{};
+  if (arrays.contains("bathymetry")) basin.bathymetry.values = arrays.at("bathymetry").values;
+  std::vector<float>& fractions = basin.bathymetry.valid_fractions;
+  if (const auto entry = arrays.find(kWetFractionName); entry != arrays.end()) {
+    fractions.assign(entry->second.values.begin(), entry->second.values.end());
+  } else {
+    for (const double depth_m : basin.bathymetry.values) fractions.push_back(depth_m > 0 ? 1 : 0);
+    basin.lacks_wet_fractions = !fractions.empty();
+  }
+  if (arrays.contains("initial_temperature")) {
+    basin.initial_temperature = arrays.at("initial_temperature").values;
+  }
+  return basin;
+}
+
 bool has_known_land(const WaterMask& mask) {
   return std::ranges::none_of(mask, &WaterPoint::may_be_partly_dry);
 }

@@ -14,11 +14,17 @@ struct BasinInputs {
   bool lacks_wet_fractions = false;  // bathymetry.valid_fractions are rounded up to 0 or 1.
 };
 
+// Both read converted arrays. The basin refers to `arrays`.
+TargetGrid get_existing_grid(const InputArrays& arrays);
+BasinInputs get_existing_basin(const InputArrays& arrays);
+
 struct WaterPoint {
   float wet_fraction;  // 0 on land and below the floor.
   // Wet, and not next to land or the floor, where the masks of two data sets normally differ.
   bool is_interior;
   bool may_be_partly_dry = false;  // Wet, with an unknown `wet_fraction`.
+
+  bool operator==(const WaterPoint&) const = default;
 };
 
 // In the layout of one record of an input.

@@ -7,6 +7,7 @@ namespace parareal::netcdf {
 
 void ZeroCheck::add_chunk(const SourceChunk& chunk, const ValueMask& mask) {
   std::span<const double> values = chunk.values;
+  const bool is_temperature = field_.type.quantity == Quantity::kTemperature;
   const size_t plane_size =
       values.size() / (chunk.record_indexes.size() * chunk.level_indexes.size());
   for (const size_t record_index : chunk.record_indexes) {
@@ -16,7 +17,13 @@ void ZeroCheck::add_chunk(const SourceChunk& chunk, const ValueMask& mask) {
       for (const double value : values.first(plane_size)) {
         record.has_missing_value |= std::isnan(value);
         if (!std::isnan(value)) ++level.present_count;
-        if (mask.is_stored_as(value, zero_)) ++level.zero_count;
+        if (mask.is_stored_as(value, zero_)) {
+          ++level.zero_count;
+        } else if (is_temperature) {
+          // Both ignore a NaN in their second argument.
+          level.nonzero_range = {std::min(level.nonzero_range.first, value),
+                                 std::max(level.nonzero_range.last, value)};
+        }
       }
       record.has_nonzero_value |= level.zero_count < level.present_count;
       has_zeros_ |= level.zero_count > 0;
@@ -35,7 +42,10 @@ InputResult<void> ZeroCheck::check_levels() const {
       continue;
     }
     for (const auto& [level_index, level] : counts->second.levels) {
-      if (level.zero_count <= kMaxZeroShare * level.present_count) continue;
+      const auto [minimum, maximum] = level.nonzero_range;
+      const bool are_outliers =
+          minimum <= maximum && std::max(minimum - zero_, zero_ - maximum) > kMaxTemperatureJumpK;
+      if (level.zero_count <= (are_outliers ? 0 : kMaxZeroShare * level.present_count)) continue;
       return request_key(
           fmt::format("{} of {} values{} of {} are {:g}", level.zero_count, level.present_count,
                       field_.type.has_depth ? fmt::format(" in level {}", level_index) : "",
@@ -59,6 +69,13 @@ InputResult<void> ZeroCheck::check_land(const RegriddedField& masked,
     if (2 * dry_zero_sum <= dry_sum) return {};
   }
   return request_key(fmt::format("most values on the job's land are {:g}", zero_));
+}
+
+InputResult<void> ZeroCheck::check_neighbours(const LandValueLocator& locator) const {
+  const std::optional<std::string> position = locator.find_isolated_temperature();
+  if (!position) return {};
+  return request_key(fmt::format("the value at {} is {:g}, over {:g} K from those around it",
+                                 *position, zero_, kMaxTemperatureJumpK));
 }
 
 InputError ZeroCheck::request_key(const std::string& cause) const {

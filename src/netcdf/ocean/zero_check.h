@@ -1,10 +1,12 @@
 // Refuses zeros that may be an undeclared fill value. It changes no value.
 #pragma once
 
+#include <cmath>
 #include <map>
 
 #include "netcdf/file/value_mask.h"
 #include "netcdf/grid/chunked_regrid.h"
+#include "netcdf/ocean/land_value.h"
 #include "netcdf/ocean/record_selection.h"
 #include "netcdf/ocean/water_mask.h"
 
@@ -24,16 +26,20 @@ class ZeroCheck {
   void add_chunk(const SourceChunk& chunk, const ValueMask& mask);
 
   // Fails for over 1% of zeros in one level of a record. A record of currents or fluxes passes if
-  // it has missing values, and so another way to mark land.
+  // it has missing values, and so another way to mark land. Also fails for any zeros that lie far
+  // from all other temperatures of their level.
   InputResult<void> check_levels() const;
   // Fails if most values on the job's land are zeros in every record. `masked` and `unmasked` are
   // the records on the grid, with and without zero as a missing value.
   InputResult<void> check_land(const RegriddedField& masked, const RegriddedField& unmasked) const;
+  // Fails if the zeros of a wet cell lie far from the temperatures around it.
+  InputResult<void> check_neighbours(const LandValueLocator& locator) const;
 
  private:
   struct Counts {
     size_t present_count = 0;
     size_t zero_count = 0;
+    Interval nonzero_range = {INFINITY, -INFINITY};  // Only of a temperature.
   };
   struct RecordCounts {
     std::map<size_t, Counts> levels;

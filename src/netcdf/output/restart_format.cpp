@@ -15,10 +15,12 @@ constexpr const char* kFormatVersion = "1";
 
 // Restart files hold this digest, so the encoding that it covers is a format.
 std::string compute_metadata_sha256(const Restart& restart) {
-  const std::vector<uint8_t> bytes = nlohmann::json::to_cbor(nlohmann::json::array(
+  nlohmann::json members = nlohmann::json::array(
       {restart.shape, format_hex(restart.state_digest), restart.units, restart.step_index,
        restart.time, restart.time_units, restart.error_bound, restart.error_scales,
-       restart.variables_json, restart.job_json, restart.state_description, restart.run_id}));
+       restart.variables_json, restart.job_json, restart.state_description, restart.run_id});
+  if (!restart.input_names.empty()) members.push_back(restart.input_names);
+  const std::vector<uint8_t> bytes = nlohmann::json::to_cbor(members);
   return format_hex(compute_digest(std::as_bytes(std::span(bytes))));
 }
 
@@ -54,6 +56,7 @@ Result<void> write_restart(const Restart& restart, OutputFile& file) {
                             {"job", restart.job_json},
                             {"state_variables", restart.variables_json},
                             {"state_description", restart.state_description},
+                            {"input_names", restart.input_names},
                             {"state_sha256", format_hex(restart.state_digest)},
                             {"metadata_sha256", compute_metadata_sha256(restart)}});
   std::vector<int> dimensions(restart.shape.size());
@@ -106,6 +109,7 @@ Result<Restart> read_restart(const std::filesystem::path& path) {
   restart.job_json = state->get_global_attribute("job");
   restart.state_description = state->get_global_attribute("state_description");
   restart.run_id = state->get_global_attribute("run_id");
+  restart.input_names = state->get_global_attribute("input_names");
   if (compute_metadata_sha256(restart) != state->get_global_attribute("metadata_sha256"))
     return refuse_changed_file("clock, bound or job", "metadata_sha256");
   return restart;

@@ -26,6 +26,8 @@ struct Restart {
   std::string job_json;
   std::string state_description;  // Hexadecimal.
   std::string run_id;             // Empty for a local solve.
+  // Of the job's inputs before their conversion, one per line. It may be empty.
+  std::string input_names;
 };
 
 // Also closes `file`, which the caller then commits.

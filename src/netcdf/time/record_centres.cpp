@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "netcdf/time/stamp_checks.h"
 #include "netcdf/time/time_bounds.h"
 
 namespace parareal::netcdf {
@@ -29,7 +30,8 @@ class TimeRules {
       : times_(times),
         options_(options),
         is_climatology_(is_climatology),
-        locator_(times, options) {}
+        locator_(times, options),
+        sparse_records_(list_sparse_records(times)) {}
 
   InputResult<RecordCentres> locate_records(size_t example_index) const {
     if (options_.time_reading) return apply_key(*options_.time_reading);
@@ -46,6 +48,20 @@ class TimeRules {
       return make_result(
           *locator_.locate_records(TimeReading::kBounds),
           {std::string(get_time_key(TimeReading::kBounds).meaning), times_.bounds_source});
+    }
+    for (const SparseRecord& sparse : sparse_records_) {
+      const RecordTime& record = times_.records[sparse.index];
+      // The first and last sparse record may lie closer to the shorter ones.
+      if (is_unambiguous(record, sparse.spacing_days) ||
+          is_unambiguous(record, sparse.longer_gap_days)) {
+        continue;
+      }
+      if (record.method != TimeMethod::kStatistic)
+        return request_key(describe_sparse_record(sparse), sparse.index);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}. It is a mean without time bounds; expected bounds on those records "
+                        "(cdo settbounds), or stamps in the middle of their intervals",
+                        describe_sparse_record(sparse));
     }
     if (std::optional<RecordCentres> centres = locate_unambiguous_stamps()) return *centres;
     return request_key(bounds_status.error().message, example_index);
@@ -67,8 +83,46 @@ class TimeRules {
 
   bool is_hourly() const { return std::abs(locator_.get_spacing_days() / kHourDays - 1) < 0.01; }
 
+  std::string describe_sparse_record(const SparseRecord& sparse) const {
+    return fmt::format(
+        "the record of {} lies {:.4g} days from the nearest one, but most have a "
+        "spacing of {:.4g} days",
+        format_day_number(times_.calendar, times_.records[sparse.index].stamp), sparse.spacing_days,
+        locator_.get_spacing_days());
+  }
+
+  // A reading that takes the length of a record from the median spacing does not fit sparse ones.
+  Result<Centres> locate_by_key(TimeReading reading) const {
+    const bool is_shifted =
+        reading == TimeReading::kStampAtStart || reading == TimeReading::kStampAtEnd;
+    const bool ignores_spacing = reading == TimeReading::kStampAtCentre ||
+                                 reading == TimeReading::kBounds ||
+                                 reading == TimeReading::kMonthsOfBounds;
+    const bool uses_bounds =
+        is_shifted && !std::ranges::all_of(times_.records, &RecordTime::has_bounds);
+    for (const SparseRecord& sparse : sparse_records_) {
+      if (!ignores_spacing && !(uses_bounds && times_.records[sparse.index].bounds))
+        return Error{ErrorCode::kInvalidArgument, describe_sparse_record(sparse)};
+    }
+    return locator_.locate_records(reading);
+  }
+
+  // Whether an instant and a mean over `spacing_days` agree.
+  bool is_unambiguous(const RecordTime& record, double spacing_days) const {
+    const double local_stamp = record.stamp + record.zone_days;
+    if (record.method == TimeMethod::kInstant || record.bounds) return true;
+    if (spacing_days < kMaxInstantSpacingDays + kSecondDays) return !options_.is_flux();
+    if (spacing_days > 27 && spacing_days < 32) {
+      const double month = std::floor(times_.calendar.convert_to_month_number(local_stamp));
+      return std::abs(times_.calendar.convert_from_month_number(month + 0.5) - local_stamp) <
+             kMidmonthToleranceDays + kSecondDays;
+    }
+    return std::abs(spacing_days - 1) < 0.01 &&
+           std::abs(std::remainder(local_stamp - 0.5, 1)) < kMiddayToleranceDays + kSecondDays;
+  }
+
   Result<RecordCentres> apply_key(TimeReading reading) const {
-    Result<Centres> centres = locator_.locate_records(reading);
+    Result<Centres> centres = locate_by_key(reading);
     if (options_.expects_hourly_stamps && !is_hourly()) {
       centres =
           make_error(ErrorCode::kInvalidArgument, "the stamps are {:.4g} hours apart; expected 1",
@@ -107,6 +161,22 @@ class TimeRules {
             times_.climatology_source.empty());
   }
 
+  // A cyclic axis declares the repetition, and not where a stamp lies in its interval. The
+  // intervals of a cycle start with the year, or with a month if they are longer than one.
+  bool are_cyclic_stamps_centres() const {
+    const double spacing_days = locator_.get_spacing_days();
+    const RecordTime& record = *std::ranges::min_element(times_.records, {}, &RecordTime::stamp);
+    if (spacing_days == 0 || record.method == TimeMethod::kInstant || record.bounds) return true;
+    const Calendar& calendar = times_.calendar;
+    const double local_stamp = record.stamp + record.zone_days;
+    const double month = calendar.convert_to_month_number(local_stamp);
+    if (spacing_days > 80 && spacing_days < 100)  // Seasons or quarters.
+      return std::abs(std::remainder(month, 1)) > 0.25;
+    const double year_start = calendar.convert_from_month_number(12 * std::floor(month / 12));
+    const double phase = std::abs(std::remainder((local_stamp - year_start) / spacing_days, 1));
+    return phase > (record.method == TimeMethod::kStatistic ? 0.35 : 0.15);
+  }
+
   std::optional<RecordCentres> locate_unambiguous_stamps() const {
     const double spacing_days = locator_.get_spacing_days();
     if (has_contradicting_bounds() || (spacing_days == 0 && !times_.is_cyclic_axis))
@@ -125,7 +195,8 @@ class TimeRules {
         return use_stamps({"its stamp", kSource});
       return make_result(*std::move(months), {"the middle of its month", kSource});
     }
-    if (times_.is_cyclic_axis) return use_stamps({"its stamp", times_.climatology_source});
+    if (times_.is_cyclic_axis && are_cyclic_stamps_centres())
+      return use_stamps({"its stamp", times_.climatology_source});
     if (options_.is_flux() || spacing_days > kMaxInstantSpacingDays + kSecondDays)
       return std::nullopt;
     return use_stamps({"its stamp", "default for stamps at most 3 hours apart"});
@@ -140,6 +211,22 @@ class TimeRules {
                        format_time(centre.interval->last));
   }
 
+  bool may_be_era5_flux() const {
+    if (!options_.is_flux() || times_.is_upward || times_.has_running_mean_history ||
+        !sparse_records_.empty()) {
+      return false;
+    }
+    // The flux of an hour has the stamp of its end.
+    const auto is_stamped_at_end = [](const RecordTime& record) {
+      return !record.bounds || std::abs(record.bounds->last - record.stamp) < kSecondDays;
+    };
+    if (is_hourly()) return std::ranges::all_of(times_.records, is_stamped_at_end);
+    return !times_.is_resampled && locator_.locate_records(TimeReading::kMonth) &&
+           std::ranges::all_of(times_.records, [&](const RecordTime& record) {
+             return times_.calendar.get_date(record.stamp).day == 1;
+           });
+  }
+
   // One choice for each distinct reading that fits the records.
   std::vector<KeyChoice> list_choices(size_t example_index) const {
     const std::optional<Interval>& bounds = times_.records[example_index].bounds;
@@ -147,7 +234,7 @@ class TimeRules {
     std::vector<KeyChoice> choices;
     std::set<std::map<double, double>> listed_widths;
     for (const TimeKey& key : kTimeKeys) {
-      const Result<Centres> centres = locator_.locate_records(key.reading);
+      const Result<Centres> centres = locate_by_key(key.reading);
       if (!centres || (key.reading == TimeReading::kMonthsOfBounds && bounds &&
                        bounds->last - bounds->first < 28)) {
         continue;
@@ -159,7 +246,7 @@ class TimeRules {
       choices.push_back(options_.make_choice(key.name, fmt::format("\"{}\"", key.value),
                                              describe_effect((*centres)[example_index])));
     }
-    if (options_.is_flux() && (is_hourly() || locator_.locate_records(TimeReading::kMonth))) {
+    if (may_be_era5_flux()) {
       const char* frequency = is_hourly() ? "hourly" : "monthly";
       choices.push_back(options_.make_choice(
           "convention", fmt::format("\"era5-{}-flux\"", frequency),
@@ -185,6 +272,7 @@ class TimeRules {
   const InputOptions& options_;
   bool is_climatology_;
   IntervalLocator locator_;
+  std::vector<SparseRecord> sparse_records_;
 };
 
 }  // namespace

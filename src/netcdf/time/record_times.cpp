@@ -149,6 +149,11 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   RETURN_IF_ERROR(values);
   const Result<DecodedTimes> stamps = decode_stamps(coordinate, *values, first_index, record_count);
   RETURN_IF_ERROR(stamps);
+  if (coordinate.may_be_lead_time && stamps->are_times_of_year) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it counts the lead time of a forecast, which is no time of year; expected a "
+                      "coordinate with the valid dates");
+  }
   RETURN_IF_ERROR(check_alternatives(coordinate, *stamps, first_index));
   const Result<DecodedTimes> first_stamp = decode_stamps(
       coordinate, *values, values->back() < values->front() ? values->size() - 1 : 0, 1);
@@ -165,6 +170,9 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       .has_running_mean_history = has_history_of(variable, {"runmean,", "runavg,", "runsum,"}),
       .has_climatology_history = has_history_of(
           variable, {"ydaymean", "ydayavg", "ymonmean", "ymonavg", "yseasmean", "yseasavg"}),
+      .record_averaging = identify_record_averaging(variable),
+      .is_resampled = !find_monthly_resampling(variable).empty(),
+      .is_upward = variable.get_normalized_attribute("positive") == "up",
       .coordinate_source = "coordinate " + time.get_name(),
       .climatology_source = find_climatology_attribute(variable, time)};
   if (times.climatology_source.empty() && (stamps->are_times_of_year || is_in_year_zero)) {
@@ -195,6 +203,9 @@ RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
     times.is_cyclic_axis &= part.is_cyclic_axis;
     times.has_running_mean_history |= part.has_running_mean_history;
     times.has_climatology_history |= part.has_climatology_history;
+    times.record_averaging = std::max(times.record_averaging, part.record_averaging);
+    times.is_resampled |= part.is_resampled;
+    times.is_upward |= part.is_upward;
     if (part.climatology_source.empty()) times.climatology_source.clear();
     if (!part.bounds_error.empty()) times.bounds_error = part.bounds_error;
   }

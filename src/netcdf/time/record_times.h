@@ -33,6 +33,9 @@ struct RecordTimes {
   bool is_cyclic_axis;  // The coordinate is a position in the year, or has Ferret's `modulo`.
   bool has_running_mean_history;
   bool has_climatology_history;
+  RecordAveraging record_averaging;
+  bool is_resampled;  // See find_monthly_resampling.
+  bool is_upward;     // The attribute `positive` says so.
   // Each is the source of a Decision. The last two are empty if the files declare no such thing.
   std::string coordinate_source;
   std::string climatology_source;

@@ -168,6 +168,17 @@ InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
                    : make_dated_axis(years, centres, options);
 }
 
+std::optional<std::string> find_displaced_date(const Calendar& calendar, double day_number,
+                                               double tolerance_days) {
+  if (calendar.get_kind() != Calendar::k360Day) return std::nullopt;
+  const double kept_number =
+      kModelCalendar.get_day_number(limit_to_model_days(calendar.get_date(day_number)));
+  const double record_number =
+      kModelCalendar.convert_from_month_number(calendar.convert_to_month_number(day_number));
+  if (std::abs(record_number - kept_number) <= tolerance_days) return std::nullopt;
+  return format_start_date(kModelCalendar, record_number);
+}
+
 std::string format_start_date(const Calendar& calendar, double day_number) {
   Date date = limit_to_model_days(calendar.get_date(day_number));
   if (date.year < 1 || date.year > 9999) date.year = 1;

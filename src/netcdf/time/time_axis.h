@@ -1,6 +1,7 @@
 // The times of records in the model's calendar of 365 days.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/result.h"
@@ -23,6 +24,11 @@ InputResult<Repetition> decide_repetition(const RecordTimes& times, const InputO
 // equal coordinates, and daily or shorter records of 29 February are omitted.
 InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
                                    const InputOptions& options);
+
+// A record of 360_day keeps its position in the month, and a start date its day. Returns the start
+// date at which such a record applies, if the two differ by more than `tolerance_days`.
+std::optional<std::string> find_displaced_date(const Calendar& calendar, double day_number,
+                                               double tolerance_days);
 
 // Returns a valid model.start_date.
 std::string format_start_date(const Calendar& calendar, double day_number);

@@ -48,7 +48,9 @@ Result<void> check_stamp(const Calendar& calendar, const RecordTime& record, boo
   const double radius = (calendar.convert_to_month_number(last) - start_month) / 2;
   const double offset = calendar.convert_to_month_number(record.stamp) - start_month - radius;
   const double distance = std::abs(ignores_year ? std::remainder(offset, 12) : offset);
-  if (distance > radius + (ignores_year ? kMonthTolerance : std::min(radius, kMonthTolerance))) {
+  // Covers rounding, and the leap days by which the years of a climatology differ.
+  const double tolerance = ignores_year ? kMonthTolerance : std::min(0.1 * radius, kMonthTolerance);
+  if (distance > radius + tolerance) {
     return make_error(ErrorCode::kInvalidArgument, "the stamp {} lies outside its bounds {} to {}",
                       format_time(record.stamp), format_time(first), format_time(last));
   }

@@ -18,9 +18,13 @@ bool is_forecast_start(const Variable& coordinate) {
                       {"reftime", "referencetime", "inittime", "initialtime"});
 }
 
+bool has_lead_time_name(const Variable& coordinate) {
+  return contains_any(normalize_spelling(coordinate.get_name()), {"step", "lead", "forecast"});
+}
+
 bool is_forecast_period(const Variable& coordinate) {
   return coordinate.get_normalized_attribute("standard_name") == "forecastperiod" ||
-         (contains_any(normalize_spelling(coordinate.get_name()), {"step", "lead", "forecast"}) &&
+         (has_lead_time_name(coordinate) &&
           parse_duration_days(coordinate.get_text_attribute("units")));
 }
 
@@ -64,6 +68,10 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
   std::ranges::stable_sort(candidates, std::greater(), get_rank);
   TimeCoordinate result{candidates.front()};
   if (is_forecast_start(result.time)) result.forecast_period = forecast_period;
+  result.may_be_lead_time =
+      is_forecast_period(result.time) || has_lead_time_name(result.time) ||
+      (normalize_spelling(result.time.get_name()) != "month" &&
+       std::ranges::any_of(coordinates, is_forecast_start) && !is_forecast_start(result.time));
   for (const Variable& other : std::span(candidates).subspan(1)) {
     if (get_rank(other) == get_rank(result.time)) result.alternatives.push_back(other);
   }

@@ -15,6 +15,8 @@ struct TimeCoordinate {
   std::optional<Variable> forecast_period = {};
   // Coordinates that the attributes do not rank below `time`, and which must agree with it.
   std::vector<Variable> alternatives = {};
+  // Unless `time` has dates, it counts from the start of a forecast, and not from that of the year.
+  bool may_be_lead_time = false;
 };
 
 // `coordinates` are those of `variable`, and `dimension` is its time dimension or null.

@@ -1,0 +1,16 @@
+# A few undeclared zeros become water at 0 °C
+
+**Found by** an independent test of suspected bugs, run by a model.
+
+**Symptom.** An island of 12 zeros among 1,600 cells of 28 °C was water, without a warning.
+
+**Cause.** Zeros in up to 1% of a level passed, whatever the other values were.
+
+**Fix.** Zeros need `missing_value` if they lie over 5 K outside all other temperatures of their level, or fill a wet cell that far outside the range
+of its neighbours.
+
+**Rejected.** The distance to the nearest neighbouring value: a true zero between ice at -6 °C and water at 7 °C would need the key.
+
+**Cost.** Zeros in under 1% of water that is itself within 5 K of 0 °C remain data, as do those of fluxes and currents.
+
+**Test.** `test_few_zeros_far_from_their_neighbours_need_a_key` in `tests/netcdf/test_land_values.py`.

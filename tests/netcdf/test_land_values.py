@@ -1,0 +1,93 @@
+"""Land that a file fills with zeros never becomes water."""
+
+import numpy as np
+import pytest
+from support.input_advice import select_choices
+from support.netcdf_files import (
+    CommandSolver,
+    make_dataset,
+    read_flux,
+    read_initial_state,
+    write_basin,
+)
+
+AXES = {"lat": np.arange(40.0, 44), "lon": np.arange(10.0, 18)}
+FLUX_KEYS = {"units": "W/m2", "positive": "down", "land_value": 0}
+
+
+@pytest.fixture
+def solver(tmp_path):
+    return CommandSolver(tmp_path)
+
+
+def write_coast(solver):
+    """The first two columns are land."""
+    return write_basin(solver, np.where(AXES["lon"] < 12, np.nan, 10), **AXES)
+
+
+def test_land_value_needs_an_input_that_marks_land(tmp_path):
+    dataset = make_dataset(np.where(AXES["lon"] < 12, 0, 25), **AXES)
+    message = read_initial_state(tmp_path, dataset, {"land_value": 0}, exit_code=2)[1]
+    assert "missing_value = [0]" in message
+
+
+@pytest.mark.parametrize("wet_level_count", [1, 3])
+def test_floor_above_the_bathymetry_is_dry(tmp_path, wet_level_count):
+    values = np.full((4, 4, 8), 1.0)
+    values[wet_level_count:, :, 4:] = 0
+    dataset = make_dataset(values, depth=[5.0, 15, 25, 35], **AXES)
+    dataset["deptho"] = (("lat", "lon"), np.full((4, 8), 40.0), {"units": "m"})
+    keys = {"land_value": 0}
+    assert "max_dry_fraction" in read_initial_state(tmp_path, dataset, keys, exit_code=2)[1]
+    result, _ = read_initial_state(tmp_path, dataset, keys | {"max_dry_fraction": 0.5})
+    np.testing.assert_array_equal(result.temperature[0], np.where(values == 0, np.nan, values))
+
+
+def test_wider_coast_gives_no_surface_temperature_of_zero(solver):
+    def write_inputs(coast_longitude):
+        dataset = make_dataset(np.where(AXES["lon"] < coast_longitude, 0, 25), **AXES)
+        surface = solver.write_input(dataset, land_value=0)
+        return write_coast(solver) | {"surface_temperature": surface}
+
+    surface = solver.compute_surface(write_inputs(13), restoring_time_days=1.0000001)
+    assert surface[:, 2:] == pytest.approx(25, abs=1e-3)
+    assert "the file has land there" in solver.read_refusal(write_inputs(15))
+
+
+def test_land_stays_out_of_a_coastal_mean(solver):
+    longitudes = np.arange(9.625, 17.5, 0.25)
+    dataset = make_dataset(np.where(longitudes < 12.2, 0, -200), lat=AXES["lat"], lon=longitudes)
+    inputs = write_coast(solver) | {"surface_heat_flux": solver.write_input(dataset, **FLUX_KEYS)}
+    np.testing.assert_array_equal(read_flux(solver, inputs)[2:], -200)
+
+
+@pytest.mark.parametrize("zero_column_count", [5, 8])
+def test_zero_flux_of_open_water_reaches_the_coast(solver, zero_column_count):
+    values = np.where(np.arange(8) < zero_column_count, 0, -200)
+    flux = solver.write_input(make_dataset(values, **AXES), **FLUX_KEYS)
+    inputs = write_coast(solver) | {"surface_heat_flux": flux}
+    np.testing.assert_array_equal(read_flux(solver, inputs)[2:], values[2:])
+
+
+@pytest.mark.parametrize(
+    ("polar_temperature", "region"),
+    [
+        (28, {}),
+        (0.5, {}),
+        (28, {"longitude": [0, 40], "latitude": [0, 40], "resolution_degrees": 10}),
+    ],
+)
+def test_few_zeros_far_from_their_neighbours_need_a_key(tmp_path, polar_temperature, region):
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(28, lat=axis, lon=axis)
+    dataset.thetao[0, 35:] = polar_temperature
+    dataset.thetao[0, 10:13, 10:14] = 0
+    message = read_initial_state(tmp_path, dataset, exit_code=2, region=region)[1]
+    select_choices(message, missing_value=[0])
+
+
+def test_zero_within_a_front_is_data(tmp_path):
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(np.where(axis < 20, -6, 7), lat=axis, lon=axis)
+    dataset.thetao[0, 10, 20] = 0
+    assert read_initial_state(tmp_path, dataset)[0].temperature[0, 0, 10, 20] == 0
