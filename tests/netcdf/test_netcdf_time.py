@@ -189,7 +189,7 @@ def test_undecodable_initial_date_needs_start_date(tmp_path):
         ({}, {}, "2021-07-17 12:00:00", 21),
         ({"start_date": "1999-05-16T14:00+02:00"}, {}, "1999-05-17 12:00:00", 15),
         ({"time_offset_s": -61 * 86400}, {}, "2021-05-17 12:00:00", 15),
-        ({}, {"first_step": 45}, "0001-02-16 00:00:00", 9),
+        ({"start_date": "0001-01-01"}, {"first_step": 45}, "0001-02-16 00:00:00", 9),
     ],
 )
 def test_forcing_and_output_follow_the_start_date(

@@ -152,7 +152,8 @@ def test_restart_file_keeps_the_default_start_date(client, make_job, tmp_path, f
     dataset = make_records(["2021-07-16"], [20], cell_methods="time: point")
     dataset.to_netcdf(tmp_path / "input.nc")
     job = JOB | {"model": {"inputs": {"initial_temperature": make_input(convention="instants")}}}
-    first_path = make_job(**job, first_step=first_step)
+    clock = {"start_date": "0001-01-01"} if first_step else {}
+    first_path = make_job(**job | {"model": job["model"] | clock}, first_step=first_step)
     path = client.read_json(
         "serial", first_path, "--step", 200, "--raw", tmp_path, "--restart", tmp_path / "restart.nc"
     )["path"]

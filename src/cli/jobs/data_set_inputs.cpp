@@ -83,6 +83,7 @@ Result<void> add_data_set(ClusterClient& client, const std::string& name, Conver
         parse_initial_date(description.value("initial_date", json::object()));
   }
   json report = description.value("report", json::object());
+  inputs.data_sets.push_back({name, entries, report.value("inputs", json::object())});
   for (json& input : report["inputs"]) {
     input["decisions"]["data_set"] =
         netcdf::describe_decision({status->at("name"), fmt::format("key {}", kDataSetKey)});

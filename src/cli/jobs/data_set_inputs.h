@@ -10,6 +10,13 @@ namespace parareal::cli {
 // The key of model.inputs that names data sets.
 inline constexpr const char* kDataSetKey = "data_set";
 
+// One data set as it was imported.
+struct ImportedDataSet {
+  std::string name;
+  nlohmann::json entries;  // Of model.inputs.
+  nlohmann::json reports;  // By the name of the input.
+};
+
 // Converted inputs, from files or from data sets.
 struct ConvertedInputs {
   nlohmann::json entries = nlohmann::json::object();  // Of model.inputs.
@@ -18,6 +25,7 @@ struct ConvertedInputs {
   netcdf::ModelInputs details{};  // Without arrays.
   nlohmann::json region{};        // model.region of their conversion, or null.
   bool is_ocean = false;          // Otherwise they are the unconverted variables of a plug-in.
+  std::vector<ImportedDataSet> data_sets{};
 };
 
 // The sections of `addition` replace those of `report`.

@@ -69,6 +69,14 @@ Result<ConvertedInputs> InputCache::read_files(json& model_table,
   return entries_.at(key).inputs;
 }
 
+Result<void> InputCache::run_check_once(const json& context,
+                                        const std::function<Result<void>()>& check) {
+  if (checked_contexts_.contains(context)) return {};
+  RETURN_IF_ERROR(check());
+  checked_contexts_.insert(context);
+  return {};
+}
+
 void InputCache::share_arrays(decltype(LoadedJob::arrays)& arrays) {
   for (auto& [digest, array] : arrays) {
     array = shared_arrays_.try_emplace(digest, array).first->second;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/jobs/data_set_inputs.h"
 #include "cli/jobs/series_writer.h"
@@ -26,6 +27,9 @@ class InputCache {
   Result<ConvertedInputs> read_files(nlohmann::json& model_table,
                                      const std::filesystem::path& job_directory, const Reader& read,
                                      const nlohmann::json& context, LoadedJob& job);
+  // Calls `check` unless it has passed for an earlier job with the same `context`.
+  Result<void> run_check_once(const nlohmann::json& context,
+                              const std::function<Result<void>()>& check);
   // Replaces each array by an equal one of an earlier job, which saves its memory.
   void share_arrays(decltype(LoadedJob::arrays)& arrays);
 
@@ -42,6 +46,7 @@ class InputCache {
   std::map<std::tuple<std::filesystem::path, std::string, std::string>, Entry> entries_;
   std::map<std::vector<std::string>, ConvertedInputs> data_sets_;
   decltype(LoadedJob::arrays) shared_arrays_;
+  std::set<nlohmann::json> checked_contexts_;
 };
 
 // Adds `later` to `inputs`, in place of the entries with the same names.

@@ -1,9 +1,16 @@
 #include "cli/jobs/restart_file.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "cli/jobs/stored_input_report.h"
 #include "common/calendar.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "netcdf/file/input_options.h"
 #include "netcdf/output/restart_format.h"
 #include "scheme/output/output_plan.h"
 #include "scheme/problem/state_variables.h"
@@ -58,6 +65,9 @@ Result<pb::Job> parse_restart_job(const netcdf::Restart& restart) {
       return make_error(ErrorCode::kInvalidArgument, "the attribute state_variables is invalid");
     job->mutable_problem()->add_state_variables()->set_name(variable["name"].get<std::string>());
   }
+  std::istringstream names(restart.input_names);
+  for (std::string name; std::getline(names, name);)
+    job->add_input_report(std::string(netcdf::kInputTablePrefix) + name);
   return job;
 }
 
@@ -73,6 +83,8 @@ Result<void> write_restart_file(RestartState state, netcdf::OutputFile& file) {
   restart.job_json = format_json(format_restart_job(state.job));
   restart.state_description = format_hex(description.SerializeAsString());
   restart.run_id = state.run_id;
+  if (std::ranges::any_of(state.job.problem().model().inputs(), &pb::ModelInput::is_series))
+    restart.input_names = fmt::to_string(fmt::join(list_reported_inputs(state.job), "\n"));
   describe_time(description.clock(), restart);
   describe_variables(state.job.problem(), restart);
   return netcdf::write_restart(restart, file);

@@ -13,8 +13,8 @@
 namespace parareal::cli {
 
 struct RestartState {
-  // Complete when it is written. When it is read, it has the submitted keys, the state_description
-  // and the names of the state's variables.
+  // Complete when it is written. When it is read, it has the submitted keys, the state_description,
+  // the names of the state's variables and, with a series, the headings of the input report.
   pb::Job job;
   std::string run_id;  // Empty for a local solve.
   int64_t step_index;

@@ -5,10 +5,20 @@
 
 namespace parareal::cli {
 
+std::set<std::string> list_reported_inputs(const pb::Job& job) {
+  std::set<std::string> names;
+  for (const std::string& section : job.input_report()) {
+    if (section.starts_with(netcdf::kInputTablePrefix))
+      names.insert(section.substr(0, section.find('\n')).substr(netcdf::kInputTablePrefix.size()));
+  }
+  return names;
+}
+
 std::vector<std::string> list_inherited_sections(const LoadedJob& earlier_job) {
   constexpr const char* kLabel = "\n  inherited from  ";
   std::vector<std::string> sections;
   for (const std::string& section : earlier_job.job.input_report()) {
+    if (section.find('\n') == std::string::npos) continue;  // A restart file has only headings.
     sections.push_back(section);
     if (section.find(kLabel) == std::string::npos) sections.back() += kLabel + earlier_job.source;
   }

@@ -1,11 +1,14 @@
 #include "cli/jobs/ocean/ocean_inheritance.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "cli/jobs/model_inheritance.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
+#include "netcdf/ocean/stored_input_check.h"
 #include "ocean_heat/problem/inputs.h"
 #include "scheme/problem/ocean_defaults.h"
 
@@ -52,20 +55,13 @@ std::span<const double> find_input(const LoadedJob& job, std::string_view name) 
   return *job.arrays.at(input->blob().digest());
 }
 
-struct OpenEdges {
-  std::vector<std::string_view> names;
-  std::vector<double> wall_flags;  // See netcdf::kWallFlagsName.
-};
+}  // namespace
 
-// An open column has a surface value in every record, so the array's first row shows all of them.
-OpenEdges find_open_edges(const LoadedJob& job) {
-  std::span<const double> values = find_input(job, "boundary_temperature");
-  if (values.empty()) values = find_input(job, ocean_heat::kFirstBoundaryRecordName);
-  if (values.empty()) return {};
+OpenEdges find_open_edges(std::span<const double> values, size_t nx, size_t ny) {
+  if (values.size() < 2 * (nx + ny) || values.empty()) return {};
   OpenEdges edges;
   for (const std::string_view name : netcdf::kEdgeNames) {
-    const bool is_zonal = name == "south" || name == "north";
-    const size_t point_count = find_input(job, is_zonal ? "longitude" : "latitude").size();
+    const size_t point_count = name == "south" || name == "north" ? nx : ny;
     const auto is_present = [](double value) { return !std::isnan(value); };
     const bool is_open = std::ranges::any_of(values.first(point_count), is_present);
     if (is_open) edges.names.push_back(name);
@@ -76,7 +72,17 @@ OpenEdges find_open_edges(const LoadedJob& job) {
   return edges;
 }
 
-}  // namespace
+OpenEdges find_open_edges(const LoadedJob& job) {
+  std::span<const double> values = find_input(job, "boundary_temperature");
+  if (values.empty()) values = find_input(job, ocean_heat::kFirstBoundaryRecordName);
+  return find_open_edges(values, find_input(job, "longitude").size(),
+                         find_input(job, "latitude").size());
+}
+
+bool has_stated_edges(const json& input_report) {
+  return input_report.value(json::json_pointer("/decisions/open_edges/source"), "default") !=
+         "default";
+}
 
 void inherit_open_edges(const LoadedJob& earlier_job, json& document) {
   const json::json_pointer input("/model/inputs/boundary_temperature");
@@ -104,17 +110,19 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
   return grid;
 }
 
-Result<void> require_open_edges(const LoadedJob& earlier_job, const json& given_table,
+Result<void> require_open_edges(const LoadedJob& earlier_job, const json& report,
                                 const json& table) {
   const json::json_pointer input("/inputs/boundary_temperature");
   const json earlier_table = format_job(earlier_job.job).at("model");
-  if (!earlier_table.contains(input) || !given_table.contains(input) || !table.contains(input) ||
-      given_table.contains(input / "edges") || table[input] == earlier_table[input]) {
+  if (!earlier_table.contains(input) || !table.contains(input) ||
+      has_stated_edges(report.value(input, json::object())) ||
+      table[input] == earlier_table[input]) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "model.inputs.boundary_temperature differs from that of {}; expected its key "
-                    "edges, because a restart file does not record the open ones",
+                    "edges, also in the import of a data set, because a restart file does not "
+                    "record the open ones",
                     earlier_job.source);
 }
 
@@ -129,6 +137,22 @@ Result<void> require_equal_layers(const LoadedJob& earlier_job, const json& give
                               : given_table.contains(json::json_pointer("/region/layer_edges_m"));
   if (!is_changed) return {};
   return refuse_keys({"inputs", "region"}, earlier_job, "grid");
+}
+
+Result<void> require_kept_layers(const LoadedJob& earlier_job, const LoadedJob& job,
+                                 const json& table) {
+  const json::json_pointer bounds("/inputs/depth_bounds/sha256"), depth("/inputs/depth/sha256");
+  const json earlier_table = format_job(earlier_job.job).at("model");
+  if (!earlier_table.contains(bounds) || table.contains(bounds) || !table.contains(depth))
+    return {};
+  netcdf::InputArrays grid;
+  grid["depth"].values = *job.arrays.at(*parse_digest(table[depth].get<std::string>()));
+  if (earlier_table[bounds] == format_hex(compute_digest(netcdf::compute_layer_edges(grid))))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs lacks the depth bounds of {}, which would change the layers of "
+                    "its grid; expected a file with those bounds, or model.region.layer_edges_m",
+                    earlier_job.source);
 }
 
 Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earlier_table,
@@ -177,18 +201,28 @@ void erase_replaced_inputs(const json& later_inputs, json& earlier_inputs) {
   });
 }
 
-Result<void> require_both_components(const json& given_inputs, const json& later_inputs,
-                                     const json& earlier_inputs, bool has_both_components) {
-  if (!has_both_components ||
-      given_inputs.contains("eastward_velocity") == given_inputs.contains("northward_velocity") ||
-      !(later_inputs.contains(ocean_heat::kFaceVelocitiesName) ||
-        earlier_inputs.contains(ocean_heat::kFaceVelocitiesName))) {
+Result<void> require_kept_components(const ReportedInputs& later, const ReportedInputs& earlier) {
+  const char* series_name = ocean_heat::kFaceVelocitiesName;
+  const json later_series = later.entries.value(series_name, json());
+  // Without any series, each component is an input of its own.
+  if (!has_currents(later.entries) || later_series == earlier.entries.value(series_name, json()))
     return {};
-  }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "model.inputs replaces one component of currents that are stored as one series; "
-      "expected both eastward_velocity and northward_velocity");
+  const auto list_components = [&](const ReportedInputs& inputs) {
+    const bool is_series = inputs.entries.contains(series_name);
+    const std::set<std::string> all_names{"eastward_velocity", "northward_velocity"};
+    std::set<std::string> names = all_names;
+    std::erase_if(names, [&](const std::string& name) {
+      return is_series ? !inputs.names.contains(name) : !inputs.entries.contains(name);
+    });
+    return is_series && names.empty() ? all_names : names;
+  };
+  const std::set<std::string> later_names = list_components(later);
+  if (std::ranges::includes(later_names, list_components(earlier))) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs gives only {}, which would drop the other component of the "
+                    "earlier currents, because a series stores them together; expected both "
+                    "eastward_velocity and northward_velocity",
+                    fmt::join(later_names, ", "));
 }
 
 }  // namespace parareal::cli

@@ -3,8 +3,10 @@
 #include <cmath>
 
 #include "cli/jobs/ocean/adjustment_limits.h"
+#include "cli/jobs/ocean/data_set_basin.h"
 #include "cli/jobs/ocean/ocean_inheritance.h"
 #include "cli/jobs/ocean/ocean_series.h"
+#include "cli/jobs/stored_input_report.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 
@@ -64,13 +66,13 @@ Result<void> require_equal_basin(const ConvertedInputs& stored, const netcdf::In
   return {};
 }
 
-// A series has both, unless the job's report names only one.
-bool has_both_components(const LoadedJob& job, const json& inputs) {
-  if (!inputs.contains(ocean_heat::kFaceVelocitiesName))
-    return inputs.contains("eastward_velocity") && inputs.contains("northward_velocity");
-  return std::ranges::count_if(job.job.input_report(), [](std::string_view section) {
-           return section.substr(0, section.find('\n')).ends_with("ward_velocity");
-         }) != 1;
+ReportedInputs get_reported_inputs(const ConvertedInputs& inputs) {
+  ReportedInputs reported{inputs.entries, {}};
+  for (const json reports = inputs.details.report.value("inputs", json::object());
+       const auto& [name, report] : reports.items()) {
+    reported.names.insert(name);
+  }
+  return reported;
 }
 
 Result<ConvertedInputs> read_files(const OceanBasin& basin, const netcdf::InputArrays& grid,
@@ -118,7 +120,7 @@ Result<ConvertedInputs> collect_ocean_inputs(const ContinuationSource& source,
   OceanBasin basin{.ignores_depth_bounds = earlier_job && !earlier_inputs.contains("depth_bounds")};
   if (is_run_continued && earlier_inputs.contains("initial_temperature") &&
       inputs->entries.erase("initial_temperature") > 0) {
-    // That run may have started at another date. The model compares the coast with the currents'.
+    // That run may have started at another date. check_data_set_basins compares the coasts.
     inputs->details.report["inputs"].erase("initial_temperature");
   }
   basin.arrays = select_basin_arrays(inputs->entries, inputs->arrays);
@@ -145,16 +147,16 @@ Result<ConvertedInputs> collect_ocean_inputs(const ContinuationSource& source,
   RETURN_IF_ERROR(files);
   if (has_data_set && !is_run_continued)
     RETURN_IF_ERROR(require_equal_basin(*inputs, basin.arrays, *files));
-  const json stored_reports = inputs->details.report.value("inputs", json());
-  RETURN_IF_ERROR(require_both_components(given_inputs, files->entries, inputs->entries,
-                                          stored_reports.contains("eastward_velocity") &&
-                                              stored_reports.contains("northward_velocity")));
-  if (earlier_job) {
-    RETURN_IF_ERROR(require_both_components(given_inputs, files->entries, earlier_inputs,
-                                            has_both_components(*earlier_job, earlier_inputs)));
-  }
+  RETURN_IF_ERROR(
+      require_kept_components(get_reported_inputs(*files), get_reported_inputs(*inputs)));
   erase_replaced_inputs(files->entries, inputs->entries);
   merge_inputs(*files, *inputs);
+  if (earlier_job) {
+    RETURN_IF_ERROR(require_kept_components(
+        get_reported_inputs(*inputs), {earlier_inputs, list_reported_inputs(earlier_job->job)}));
+  }
+  RETURN_IF_ERROR(
+      check_data_set_basins(*inputs, is_run_continued ? &*earlier_job : nullptr, cache));
   return inputs;
 }
 

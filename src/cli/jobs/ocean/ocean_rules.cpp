@@ -21,7 +21,7 @@ using nlohmann::json;
 using Kind = ContinuationSource::Kind;
 
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
-// its own clock: a start_date or a first_step.
+// its own.
 void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, LoadedJob& job) {
   const auto report_date = [&](const netcdf::Decision& date) {
     if (job.input_report.contains("grid"))
@@ -30,8 +30,8 @@ void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, Loade
   const json given_date = document["model"].value("start_date", json());
   report_date(given_date.is_string() ? netcdf::Decision{given_date, "key start_date"}
                                      : netcdf::Decision{"0001-01-01", "default"});
-  if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0)
-    return;
+  if (document["model"].contains("start_date")) return;
+  const json first_step = document.value("first_step", json(0));
   netcdf::Decision date;
   if (inputs.initial_date) {
     date = *inputs.initial_date;
@@ -42,6 +42,18 @@ void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, Loade
     date = {json::parse(choice.value), "assumed key start_date"};
   }
   if (date.reading.empty()) return;
+  if (first_step != 0 && inputs.initial_date) {
+    job.missing_keys.emplace_back(
+        make_error(
+            ErrorCode::kInvalidArgument,
+            "with first_step={}, the date of model.inputs.initial_temperature may be that of "
+            "step 0 or of the first step",
+            first_step.dump()),
+        std::vector<netcdf::KeyChoice>{
+            {"model", "start_date", json(date.reading).dump(), "step 0 lies at that date"}},
+        "If the first step does, set a start_date that is first_step * dt_s earlier.");
+    date.source = "assumed key start_date";
+  }
   document["model"]["start_date"] = date.reading;
   report_date(date);
 }
@@ -71,8 +83,10 @@ Result<void> apply_start(const ContinuationSource& source,
   }
   const bool has_layer_edges = given_table.contains(json::json_pointer("/region/layer_edges_m"));
   if (source.kind == Kind::kRun && !has_layer_edges) return {};
-  if (source.kind == Kind::kRestartFile)
-    RETURN_IF_ERROR(require_open_edges(*earlier_job, given_table, document["model"]));
+  if (source.kind == Kind::kRestartFile) {
+    RETURN_IF_ERROR(require_open_edges(*earlier_job, inputs.report, document["model"]));
+    RETURN_IF_ERROR(require_kept_layers(*earlier_job, job, document["model"]));
+  }
   return require_equal_layers(*earlier_job, given_table, document["model"]);
 }
 

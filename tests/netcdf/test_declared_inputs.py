@@ -1,0 +1,120 @@
+"""No date, depth, packing or key that a file or a job declares is dropped."""
+
+import numpy as np
+import pytest
+from support.input_advice import parse_advice, select_choices
+from support.netcdf_files import (
+    CommandSolver,
+    make_dataset,
+    make_input,
+    make_records,
+    read_initial_state,
+    solve_job,
+    write_basin,
+    write_flux,
+)
+
+DAILY = {"convention": "daily-means"}
+
+
+@pytest.fixture
+def solver(tmp_path):
+    return CommandSolver(tmp_path)
+
+
+def add_unnamed_scalar(dataset, name, value, **attributes):
+    """As ncwa leaves it: no attribute `coordinates` names the variable."""
+    return dataset.assign({name: ((), value, attributes)})
+
+
+def make_series(values, times, name="time", **attributes):
+    dataset = make_dataset(np.reshape(values, (-1, 1, 1, 1))).rename(time=name)
+    return dataset.assign_coords({name: (name, times, attributes)})
+
+
+def test_unnamed_scalar_time_dates_the_initial_state(tmp_path):
+    dataset = add_unnamed_scalar(make_dataset(10), "time", 196.0, units="days since 2021-01-01")
+    select_choices(
+        read_initial_state(tmp_path, dataset, exit_code=2)[1], start_date="2021-07-16 00:00:00"
+    )
+    result, _ = read_initial_state(tmp_path, dataset, DAILY)
+    assert str(result.time.values[0]) == "2021-07-16 12:00:00"
+
+
+def test_time_key_of_an_undated_initial_state_needs_a_start_date(tmp_path):
+    assert "start_date" in read_initial_state(tmp_path, make_dataset(10), DAILY, exit_code=2)[1]
+
+
+def test_first_step_with_a_dated_initial_state_needs_a_start_date(tmp_path):
+    make_records(["2019-07-16"], [10]).to_netcdf(tmp_path / "input.nc")
+    model = {"dt_s": 600, "inputs": {"initial_temperature": make_input(**DAILY)}}
+    message = solve_job(tmp_path, model, exit_code=2, first_step=5)[1]
+    select_choices(message, start_date="2019-07-16 12:00:00")
+    result, _ = solve_job(tmp_path, model | {"start_date": "2019-07-16"}, first_step=5)
+    assert str(result.time.values[0]) == "2019-07-16 01:00:00"
+
+
+def test_unnamed_scalar_depth_is_no_surface(solver):
+    dataset = make_dataset(4).isel(depth=0, drop=True)
+    dataset.thetao.attrs["cell_methods"] = "depth: mean"
+    dataset = add_unnamed_scalar(dataset, "depth", 1000.0, units="m", positive="down")
+    inputs = {"surface_temperature": solver.write_input(dataset)}
+    assert "covers the surface" in solver.read_refusal(inputs)
+
+
+@pytest.mark.parametrize("name", ["surface_temperature", "boundary_temperature"])
+def test_first_level_at_100_m_is_no_surface(solver, name):
+    deep_levels = solver.write_input(make_dataset(16, depth=[100.0, 500, 1000]))
+    message = solver.read_refusal(write_basin(solver) | {name: deep_levels})
+    assert "covers the surface" in message or "covers depth 70" in message
+
+
+def test_modulo_does_not_locate_a_mean(solver):
+    attributes = {"units": "days since 1900-01-01", "calendar": "noleap", "modulo": " "}
+    solver.write_input(make_series([5, 15, 25, 15], [0, 90, 181, 273], **attributes))
+    forcing = solver.read_advised_forcing("2021-08-16 12:00:00", {"time_stamp": "start"})
+    assert forcing == pytest.approx(25, abs=0.1)
+
+
+def test_lead_months_are_no_calendar_months(solver):
+    dataset = make_series(np.arange(1, 13), np.arange(1, 13), "leadtime", units="months")
+    assert "lead time" in solver.read_refusal({"surface_temperature": solver.write_input(dataset)})
+
+
+def test_stamps_outside_stale_bounds_need_a_key(solver):
+    days = np.datetime64("2019-01-01T00") + 24 * np.arange(10)
+    solver.write_input(make_records(days + 33, np.arange(2, 12), [days, days + 24]))
+    assert solver.read_advised_forcing("2019-01-05 12:00:00", DAILY) == 5
+
+
+@pytest.mark.parametrize("time_index", [29, 57])
+def test_initial_state_of_360_days_lies_at_its_own_forcing(solver, time_index):
+    days = np.arange(90) + 0.5
+    dataset = make_series(days / 10, days, units="days since 2001-01-01", calendar="360_day")
+    inputs = {"surface_temperature": solver.write_input(dataset)}
+    model = {"inputs": inputs | {"initial_temperature": make_input(time_index=time_index)}}
+    [[choice]] = parse_advice(solve_job(solver.directory, model, exit_code=2)[1])
+    forcing = solver.read_forcing(choice.keys["start_date"])
+    assert forcing == pytest.approx(days[time_index] / 10, abs=1e-3)
+
+
+def test_integer_packing_is_exact(tmp_path):
+    dataset = make_dataset(0)
+    dataset["thetao"] = dataset.thetao.astype("i4") + np.int32([1_600_000_010, 1_600_000_020])
+    dataset.thetao.attrs = {"units": "degC", "add_offset": np.int32(-1_600_000_000)}
+    result, _ = read_initial_state(tmp_path, dataset)
+    np.testing.assert_array_equal(result.temperature[0, 0, 0], [10, 20])
+
+
+@pytest.mark.parametrize(
+    ("key", "value"), [("convention", "monthly-means"), ("time_stamp", "end"), ("period_s", 3600)]
+)
+def test_bathymetry_has_no_time_keys(solver, key, value):
+    floor = solver.write_input(make_dataset(100), units="m", **{key: value})
+    assert f"bathymetry.{key}" in solver.read_refusal({"bathymetry": floor})
+
+
+def test_period_of_a_flux_in_watts_is_refused(solver):
+    dataset = make_dataset(100)
+    dataset.thetao.attrs = {"units": "W/m2", "positive": "down"}
+    assert "has no effect" in solver.read_refusal(write_flux(solver, dataset, period_s=3600))
