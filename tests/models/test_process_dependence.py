@@ -75,7 +75,7 @@ def test_run_fails_and_no_node_is_blamed(
 
 
 def test_sample_is_repeated_on_another_node(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
+    start_cluster, model_directory, model_environment, tmp_path
 ):
     compile_slab_plugin(
         model_directory,
@@ -84,9 +84,6 @@ def test_sample_is_repeated_on_another_node(
     # A node without a free slot declines the repetition, which then runs in a new local process.
     options = ("--heartbeat-interval-ms", 4000, "--solve-slots", 4)
     cluster = start_cluster(2, *options, environment=model_environment)
-    # Each node learns that the other has joined from a run's rumor, long before the next heartbeat.
-    for index in range(2):
-        cluster.make_client(index).complete_run(make_job())
     cluster.complete_run(write_job(tmp_path / "job.toml", **SLAB_JOB | {"steps": 16, "slices": 2}))
     assert all("sample of slice 1" in cluster.read_log(index) for index in range(2))
 

@@ -189,10 +189,15 @@ void TaskDelegator::push_resident_solve(TaskId task_id, std::vector<std::string>
 }
 
 void TaskDelegator::push_repetition(TaskId task_id, const ScheduledTask& task) {
-  std::vector<std::string> names = neighbours_.get_live_names();
-  std::erase_if(names, [&](const std::string& name) {
-    return !can_delegate(context_.membership, name, task) || context_.late_nodes.contains(name);
-  });
+  // The neighbours lag behind the membership by a tick, and may all be of another CPU class.
+  std::vector<std::string> names;
+  for (const pb::Member* member : context_.membership.get_nodes()) {
+    const std::string& name = member->name();
+    if (name != context_.runtime.get_name() && can_delegate(context_.membership, name, task) &&
+        !context_.late_nodes.contains(name)) {
+      names.push_back(name);
+    }
+  }
   push_task(task_id, names, /*default_solve_time_ratio=*/1);
 }
 
