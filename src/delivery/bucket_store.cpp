@@ -3,7 +3,9 @@
 
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
+#include <chrono>
 #include <mutex>
+#include <thread>
 
 #include "delivery/curl_library.h"
 #include "delivery/object_store.h"
@@ -13,14 +15,25 @@ namespace parareal {
 namespace {
 
 constexpr long kConnectTimeoutS = 5;
-constexpr long kSilenceTimeoutS = 30;
+constexpr std::chrono::seconds kSilenceTimeout{30};
+// A server may take minutes to complete a multipart upload.
+constexpr std::chrono::seconds kCompletionSilenceTimeout{600};
+// The delay doubles with each repetition of a request.
+constexpr std::chrono::milliseconds kFirstRetryDelay{25};
+constexpr int kMaxRetryCount = 5;
 constexpr long kUploadBufferSizeBytes = 512 << 10;
 
 struct Response {
   long status_code = 0;
-  curl_off_t content_length = -1;
   std::string etag;
   std::string body;
+};
+
+struct Transfer {
+  const std::atomic<bool>& stop_flag;
+  std::chrono::seconds silence_timeout;
+  std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
+  curl_off_t size_bytes = 0;
 };
 
 std::string encode_md5(std::string_view content) {
@@ -46,6 +59,18 @@ std::string extract_error_code(std::string_view body) {
   return is_portable_name(code) ? " " + code : "";
 }
 
+// Each request is idempotent, or else its repetition fails with a conflict or leaves an unused
+// upload.
+bool should_repeat(const Result<Response>& response) {
+  if (!response) return true;
+  const long status = response->status_code;
+  // The failure of a multipart upload's completion can follow the status 200.
+  return status >= 500 || status == 408 || status == 429 ||
+         (status == 200 && response->etag.empty() &&
+          response->body.find("<Error>") != std::string::npos) ||
+         (status == 400 && extract_error_code(response->body) == " RequestTimeout");
+}
+
 class BucketStore final : public ObjectStore {
  public:
   BucketStore(const CurlLibrary& curl, StoreConfig config, StopFlag stop_flag)
@@ -55,32 +80,37 @@ class BucketStore final : public ObjectStore {
     return fmt::format("s3://{}/{}", config_.bucket, key);
   }
 
-  Result<void> write_object(const std::string& key, std::string_view content) override {
-    RETURN_IF_ERROR(send_request("PUT", key, content));
-    return {};
+  Result<std::string> write_object(const std::string& key, std::string_view content) override {
+    return put_object(key, content, "");
   }
 
-  Result<void> write_stream(const std::string& key, int64_t size_bytes,
-                            const StreamReader& read_bytes) override {
-    if (size_bytes <= kStreamPartSizeBytes)
-      return read_parts(size_bytes, read_bytes,
-                        std::bind_front(&BucketStore::write_object, this, key));
+  Result<std::string> write_stream(const std::string& key, int64_t size_bytes,
+                                   const StreamReader& read_bytes) override {
+    if (size_bytes <= kStreamPartSizeBytes) {
+      std::string content(size_bytes, '\0');
+      RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(content))));
+      return write_object(key, content);
+    }
     const Result<Response> upload = send_request("POST", key, "", "", "?uploads=");
     RETURN_IF_ERROR(upload);
     const std::string id_parameter =
         "uploadId=" + escape_text(extract_element(upload->body, "<UploadId>"));
-    Result<void> outcome = upload_parts(key, id_parameter, size_bytes, read_bytes);
-    if (!outcome) std::ignore = send_request("DELETE", key, "", "", "?" + id_parameter);
-    return outcome;
+    Result<std::string> version = upload_parts(key, id_parameter, size_bytes, read_bytes);
+    if (!version) std::ignore = send_request("DELETE", key, "", "", "?" + id_parameter);
+    return version;
   }
 
   Result<std::string> replace_object(const std::string& key, std::string_view content,
                                      const std::string& expected_version) override {
-    const Result<Response> response = send_request(
-        "PUT", key, content,
-        expected_version.empty() ? "If-None-Match: *" : "If-Match: " + expected_version);
-    RETURN_IF_ERROR(response);
-    return response->etag;
+    if (expected_version.empty()) return put_object(key, content, "If-None-Match: *");
+    Result<std::string> version = put_object(key, content, "If-Match: " + expected_version);
+    if (version || version.error().code != ErrorCode::kConflict) return version;
+    const Result<std::string> stored_version = read_version(key);
+    RETURN_IF_ERROR(stored_version);
+    if (*stored_version != expected_version) return version;
+    // Some servers match only an ETag without its quotes.
+    return put_object(key, content,
+                      "If-Match: " + boost::replace_all_copy(expected_version, "\"", ""));
   }
 
   Result<std::string> read_version(const std::string& key) override {
@@ -89,16 +119,11 @@ class BucketStore final : public ObjectStore {
     return response->status_code == 200 ? response->etag : "";
   }
 
-  Result<std::optional<int64_t>> read_size_bytes(const std::string& key) override {
-    const Result<Response> response = send_request("HEAD", key);
-    RETURN_IF_ERROR(response);
-    return response->status_code == 200 ? std::optional(response->content_length) : std::nullopt;
-  }
-
-  Result<std::optional<std::string>> read_small_object(const std::string& key) override {
+  Result<std::optional<StoredObject>> read_object(const std::string& key) override {
     const Result<Response> response = send_request("GET", key);
     RETURN_IF_ERROR(response);
-    return response->status_code == 200 ? std::optional(response->body) : std::nullopt;
+    if (response->status_code != 200) return {std::nullopt};
+    return {StoredObject{response->body, response->etag}};
   }
 
  private:
@@ -108,11 +133,17 @@ class BucketStore final : public ObjectStore {
   static size_t append_body(char* bytes, size_t /*element_size*/, size_t size_bytes,
                             void* context) {
     std::string& body = *static_cast<std::string*>(context);
-    return body.append(bytes, size_bytes).size() <= kMaxSmallObjectSizeBytes ? size_bytes : 0;
+    return body.append(bytes, size_bytes).size() <= kMaxReadObjectSizeBytes ? size_bytes : 0;
   }
 
-  static int check_stop_flag(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
-    return *static_cast<std::atomic<bool>*>(context) ? 1 : 0;
+  // A result of 1 ends the request.
+  static int check_transfer(void* context, curl_off_t, curl_off_t received_bytes, curl_off_t,
+                            curl_off_t sent_bytes) {
+    Transfer& transfer = *static_cast<Transfer*>(context);
+    const auto now = std::chrono::steady_clock::now();
+    const curl_off_t size_bytes = received_bytes + sent_bytes;
+    if (std::exchange(transfer.size_bytes, size_bytes) != size_bytes) transfer.progress_time = now;
+    return transfer.stop_flag || now - transfer.progress_time > transfer.silence_timeout ? 1 : 0;
   }
 
   // A handle keeps its connection.
@@ -142,8 +173,15 @@ class BucketStore final : public ObjectStore {
                        boost::replace_all_copy(escape_text(key), "%2F", "/"), query);
   }
 
-  Result<void> upload_parts(const std::string& key, const std::string& id_parameter,
-                            int64_t size_bytes, const StreamReader& read_bytes) {
+  Result<std::string> put_object(const std::string& key, std::string_view content,
+                                 const std::string& condition) {
+    const Result<Response> response = send_request("PUT", key, content, condition);
+    RETURN_IF_ERROR(response);
+    return response->etag;
+  }
+
+  Result<std::string> upload_parts(const std::string& key, const std::string& id_parameter,
+                                   int64_t size_bytes, const StreamReader& read_bytes) {
     std::string parts;
     int part_count = 0;
     RETURN_IF_ERROR(read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
@@ -159,9 +197,14 @@ class BucketStore final : public ObjectStore {
         "?" + id_parameter);
     RETURN_IF_ERROR(response);
     // A failure can follow the status 200.
-    if (response->body.find("<CompleteMultipartUploadResult") != std::string::npos) return {};
-    return make_error(ErrorCode::kUnavailable, "cannot complete the upload of {}:{}", get_url(key),
-                      extract_error_code(response->body));
+    if (response->body.find("<CompleteMultipartUploadResult") == std::string::npos) {
+      return make_error(ErrorCode::kUnavailable, "cannot complete the upload of {}:{}",
+                        get_url(key), extract_error_code(response->body));
+    }
+    // Servers differ in how the response spells the ETag, and some omit it.
+    Result<std::string> version = read_version(key);
+    if (!version || !version->empty()) return version;
+    return make_error(ErrorCode::kUnavailable, "{} is absent after its upload", get_url(key));
   }
 
   HeaderList make_headers(bool is_upload, std::string_view content,
@@ -184,12 +227,9 @@ class BucketStore final : public ObjectStore {
     curl_.easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     curl_.easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_.easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutS);
-    curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-    curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kSilenceTimeoutS);
     curl_.easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferSizeBytes);
     curl_.easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
-    curl_.easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_stop_flag);
-    curl_.easy_setopt(handle, CURLOPT_XFERINFODATA, stop_flag_.get());
+    curl_.easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_transfer);
     curl_.easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + config_.region + ":s3").c_str());
     curl_.easy_setopt(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
     curl_.easy_setopt(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
@@ -197,16 +237,19 @@ class BucketStore final : public ObjectStore {
       curl_.easy_setopt(handle, CURLOPT_CAINFO, config_.ca_file.c_str());
   }
 
-  // The response has the status 200 or, unless the method is PUT or POST, 404.
-  Result<Response> send_request(const std::string& method, const std::string& key,
-                                std::string_view content = "", const std::string& condition = "",
-                                const std::string& query = "") {
+  // Fails only without a response.
+  Result<Response> perform_request(const std::string& method, const std::string& key,
+                                   std::string_view content, const std::string& condition,
+                                   const std::string& query) {
     const bool is_upload = method == "PUT" || method == "POST";
     const HeaderList headers = make_headers(is_upload, content, condition);
     Handle owned_handle = take_handle();
     CURL* handle = owned_handle.get();
     Response response;
     set_connection_options(handle);
+    const bool is_completion = method == "POST" && !content.empty();
+    Transfer transfer{*stop_flag_, is_completion ? kCompletionSilenceTimeout : kSilenceTimeout};
+    curl_.easy_setopt(handle, CURLOPT_XFERINFODATA, &transfer);
     curl_.easy_setopt(handle, CURLOPT_URL, format_request_url(key, query).c_str());
     curl_.easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
     curl_.easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method.c_str());
@@ -219,20 +262,34 @@ class BucketStore final : public ObjectStore {
     curl_.easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
     const CURLcode code = curl_.easy_perform(handle);
     curl_.easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status_code);
-    curl_.easy_getinfo(handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &response.content_length);
     if (curl_header* etag = nullptr;
         curl_.easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK)
       response.etag = etag->value;
     return_handle(std::move(owned_handle));
+    if (code == CURLE_OK) return response;
+    const bool is_silent = code == CURLE_ABORTED_BY_CALLBACK && !*stop_flag_;
+    return Error{ErrorCode::kUnavailable,
+                 curl_.easy_strerror(is_silent ? CURLE_OPERATION_TIMEDOUT : code)};
+  }
 
+  // The response has the status 200 or, unless the method is PUT or POST, 404.
+  Result<Response> send_request(const std::string& method, const std::string& key,
+                                std::string_view content = "", const std::string& condition = "",
+                                const std::string& query = "") {
+    Result<Response> response = perform_request(method, key, content, condition, query);
+    for (int retry_index = 0;
+         retry_index < kMaxRetryCount && should_repeat(response) && !*stop_flag_; ++retry_index) {
+      std::this_thread::sleep_for(kFirstRetryDelay * (1 << retry_index));
+      response = perform_request(method, key, content, condition, query);
+    }
     const std::string request = fmt::format("{} {} at {}", method, get_url(key), config_.endpoint);
-    if (code != CURLE_OK)
-      return make_error(ErrorCode::kUnavailable, "{}: {}", request, curl_.easy_strerror(code));
-    const long status = response.status_code;
-    if (status == 200 && method != "POST" && response.etag.empty())
+    if (!response)
+      return make_error(ErrorCode::kUnavailable, "{}: {}", request, response.error().message);
+    const long status = response->status_code;
+    if (status == 200 && method != "POST" && response->etag.empty())
       return make_error(ErrorCode::kUnavailable, "{}: the response has no ETag", request);
-    if (status == 200 || (status == 404 && !is_upload)) return response;
-    const std::string error_code = extract_error_code(response.body);
+    if (status == 200 || (status == 404 && method != "PUT" && method != "POST")) return response;
+    const std::string error_code = extract_error_code(response->body);
     const bool is_conflict = status == 409 || status == 412 || error_code == " NoSuchKey";
     return make_error(is_conflict ? ErrorCode::kConflict : ErrorCode::kUnavailable,
                       "{}: HTTP status {}{}", request, status, error_code);

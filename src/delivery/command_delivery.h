@@ -2,8 +2,9 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 
-#include "delivery/object_store.h"
+#include "delivery/immutable_objects.h"
 #include "protocol/client.pb.h"
 
 namespace parareal {
@@ -20,26 +21,25 @@ class CommandDelivery {
 
   // As RunDelivery::publish_slices. Returns the size of all files.
   Result<int64_t> publish_slices(const pb::RunStatus& run, const BlobOpener& open_blob);
+  // Makes the next call compare every file with the store's.
+  void forget_objects();
 
  private:
-  using ObjectSizes = std::map<std::string, int64_t>;  // In bytes, by key.
-
-  struct StoredSlice {
-    bool has_state;
-    ObjectSizes objects{};
-  };
-
-  Result<bool> has_object(const std::string& key, int64_t size_bytes) const;
-  Result<bool> has_all_objects(const ObjectSizes& objects) const;
-  Result<StoredSlice> publish_slice(const pb::Job& job, const pb::Certificate& certificate,
-                                    bool has_state, const BlobOpener& open_blob) const;
+  Result<void> publish_slice(const pb::Job& job, const pb::Certificate& certificate, bool has_state,
+                             const BlobOpener& open_blob);
+  // Returns whether the store has a description. Fails if that is of other files.
+  Result<bool> check_slice_description(const std::string& key, const nlohmann::json& description);
+  // With `may_exist`, it reads the archive once more to find the files that the store has.
   Result<void> publish_archive(const pb::Blob& archive, const std::string& directory_key,
-                               bool keeps_objects, const BlobOpener& open_blob,
-                               ObjectSizes& objects) const;
+                               bool may_exist, const BlobOpener& open_blob);
+  Result<void> publish_run_description(const pb::RunStatus& run);
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string key_;
-  std::map<int, StoredSlice> slices_;
+  ImmutableObjects objects_{store_};
+  // Whether each published slice has its state, by slice index.
+  std::map<int, bool> has_state_by_slice_index_;
+  int max_attempted_slice_index_ = -1;
 };
 
 }  // namespace parareal

@@ -14,7 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kUploadPrefix = ".upload";
-constexpr size_t kMaxObjectSizeBytes = size_t{4} << 30;
 
 class DirectoryStore final : public ObjectStore {
  public:
@@ -22,63 +21,52 @@ class DirectoryStore final : public ObjectStore {
 
   std::string get_url(const std::string& key) const override { return root_ / key; }
 
-  Result<void> write_object(const std::string& key, std::string_view content) override {
-    return write_file(key, std::bind_front(write_content, content));
+  Result<std::string> write_object(const std::string& key, std::string_view content) override {
+    return write_file(key, std::ssize(content), make_content_reader(content));
   }
 
   // A killed writer's temporary file would otherwise become part of a delivered restart directory.
-  Result<void> write_stream(const std::string& key, int64_t size_bytes,
-                            const StreamReader& read_bytes) override {
-    return write_file(
-        key,
-        [&](const fs::path& path) -> Result<void> {
-          const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
-          RETURN_IF_ERROR(file);
-          return read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
-            if (write_exactly(file->get(), std::as_bytes(std::span(part)))) return {};
-            return make_errno_error("write", path);
-          });
-        },
-        remove_other_uploads);
+  Result<std::string> write_stream(const std::string& key, int64_t size_bytes,
+                                   const StreamReader& read_bytes) override {
+    return write_file(key, size_bytes, read_bytes, remove_other_uploads);
   }
 
   // A writer creates its temporary file, removes those of the others, compares and renames. Of two
   // concurrent writers, one therefore either sees the other's content or has lost its file.
   Result<std::string> replace_object(const std::string& key, std::string_view content,
                                      const std::string& expected_version) override {
-    RETURN_IF_ERROR(write_file(key, std::bind_front(write_content, content),
-                               [&](const fs::path& temporary_path) -> Result<void> {
-                                 RETURN_IF_ERROR(remove_other_uploads(temporary_path));
-                                 const Result<std::string> version = read_version(key);
-                                 RETURN_IF_ERROR(version);
-                                 return *version == expected_version ? Result<void>()
-                                                                     : make_conflict(key);
-                               }));
-    return compute_content_version(content);
+    return write_file(key, std::ssize(content), make_content_reader(content),
+                      [&](const fs::path& temporary_path) -> Result<void> {
+                        RETURN_IF_ERROR(remove_other_uploads(temporary_path));
+                        const Result<std::string> version = read_version(key);
+                        RETURN_IF_ERROR(version);
+                        return *version == expected_version ? Result<void>() : make_conflict(key);
+                      });
   }
 
   Result<std::string> read_version(const std::string& key) override {
-    const auto content = read_object(key, kMaxObjectSizeBytes);
-    RETURN_IF_ERROR(content);
-    const std::optional<std::string>& bytes = *content;
-    return bytes ? compute_content_version(*bytes) : "";
-  }
-
-  Result<std::optional<int64_t>> read_size_bytes(const std::string& key) override {
+    const Result<bool> exists = has_object(key);
+    RETURN_IF_ERROR(exists);
+    if (!*exists) return std::string();
     const fs::path path = root_ / key;
+    const Result<FileDescriptor> file = open_file(path, O_RDONLY);
+    RETURN_IF_ERROR(file);
     struct stat status{};
-    if (stat(path.c_str(), &status) != 0) {
-      if (errno != ENOENT) return make_errno_error("read", path);
-      if (stat(root_.c_str(), &status) != 0) return make_errno_error("open", root_);
-      return {std::nullopt};
-    }
-    // Its writer has fsynced the file, but may have been killed right after the rename.
-    RETURN_IF_ERROR(sync_path(path.parent_path()));
-    return {status.st_size};
+    if (fstat(file->get(), &status) != 0) return make_errno_error("read", path);
+    return compute_stream_version(status.st_size, [&](std::span<std::byte> bytes) -> Result<void> {
+      if (read_exactly(file->get(), bytes)) return {};
+      return make_errno_error("read", path);
+    });
   }
 
-  Result<std::optional<std::string>> read_small_object(const std::string& key) override {
-    return read_object(key, kMaxSmallObjectSizeBytes);
+  Result<std::optional<StoredObject>> read_object(const std::string& key) override {
+    const Result<bool> exists = has_object(key);
+    RETURN_IF_ERROR(exists);
+    if (!*exists) return {std::nullopt};
+    const Result<std::string> content = read_file(root_ / key, kMaxReadObjectSizeBytes);
+    RETURN_IF_ERROR(content);
+    return {StoredObject{
+        *content, *compute_stream_version(std::ssize(*content), make_content_reader(*content))}};
   }
 
  private:
@@ -86,13 +74,17 @@ class DirectoryStore final : public ObjectStore {
     return make_error(ErrorCode::kConflict, "another writer has changed {}", get_url(key));
   }
 
-  Result<std::optional<std::string>> read_object(const std::string& key, size_t max_size_bytes) {
-    const auto size_bytes = read_size_bytes(key);
-    RETURN_IF_ERROR(size_bytes);
-    if (!*size_bytes) return {std::nullopt};
-    Result<std::string> content = read_file(root_ / key, max_size_bytes);
-    RETURN_IF_ERROR(content);
-    return {*std::move(content)};
+  Result<bool> has_object(const std::string& key) const {
+    const fs::path path = root_ / key;
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0) {
+      if (errno != ENOENT) return make_errno_error("read", path);
+      if (stat(root_.c_str(), &status) != 0) return make_errno_error("open", root_);
+      return false;
+    }
+    // Its writer has fsynced the file, but may have been killed right after the rename.
+    RETURN_IF_ERROR(sync_path(path.parent_path()));
+    return true;
   }
 
   // Also fsyncs the entries that exist, whose creator may have been killed.
@@ -122,25 +114,41 @@ class DirectoryStore final : public ObjectStore {
                       error.message());
   }
 
-  static Result<void> write_content(std::string_view content, const fs::path& path) {
-    return write_new_file(path, std::as_bytes(std::span(content)), 0666);
+  // Returns the version of the new file.
+  static Result<std::string> create_file(const fs::path& path, int64_t size_bytes,
+                                         const StreamReader& read_bytes) {
+    Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
+    RETURN_IF_ERROR(file);
+    Result<std::string> version =
+        compute_stream_version(size_bytes, [&](std::span<std::byte> bytes) -> Result<void> {
+          RETURN_IF_ERROR(read_bytes(bytes));
+          if (write_exactly(file->get(), bytes)) return {};
+          return make_errno_error("write", path);
+        });
+    // A network file system may report a failed write only here, and only to this descriptor.
+    if (version && (fsync(file->get()) != 0 || close(file->release()) != 0))
+      return make_errno_error("write", path);
+    return version;
   }
 
-  // Both functions get the path of the temporary file.
-  Result<void> write_file(
-      const std::string& key, const std::function<Result<void>(const fs::path&)>& create_file,
+  // `check_condition` gets the path of the temporary file.
+  Result<std::string> write_file(
+      const std::string& key, int64_t size_bytes, const StreamReader& read_bytes,
       const std::function<Result<void>(const fs::path&)>& check_condition = nullptr) const {
     RETURN_IF_ERROR(create_parent_directories(key));
     const fs::path path = root_ / key;
     const fs::path temporary_path = add_temporary_suffix(path.parent_path() / kUploadPrefix);
-    Result<void> outcome = create_file(temporary_path);
-    if (outcome) outcome = sync_path(temporary_path);
+    Result<std::string> version = create_file(temporary_path, size_bytes, read_bytes);
+    Result<void> outcome = version ? Result<void>() : version.error();
     if (outcome && check_condition) outcome = check_condition(temporary_path);
     if (outcome && std::rename(temporary_path.c_str(), path.c_str()) != 0)
       outcome = make_errno_error("rename to", path);
-    if (outcome) return sync_path(path.parent_path());
-    unlink(temporary_path.c_str());
-    return outcome.error().code == ErrorCode::kNotFound ? make_conflict(key) : outcome;
+    if (!outcome) {
+      unlink(temporary_path.c_str());
+      return outcome.error().code == ErrorCode::kNotFound ? make_conflict(key) : outcome.error();
+    }
+    RETURN_IF_ERROR(sync_path(path.parent_path()));
+    return version;
   }
 
   const fs::path root_;

@@ -14,7 +14,9 @@ TEST(DirectoryStoreTest, ConcurrentReplacementsLoseNoUpdate) {
   const TemporaryDirectory directory;
   const std::shared_ptr<ObjectStore> store = open_directory_store(directory.get_path());
   ASSERT_TRUE(store->replace_object("a/counter", "0", ""));
-  const auto read_counter = [&] { return store->read_small_object("a/counter")->value_or(""); };
+  const auto read_counter = [&] {
+    return store->read_object("a/counter")->value_or(StoredObject()).content;
+  };
   const auto increment_counter = [&](int /*index*/) -> Result<void> {
     while (true) {
       const std::string text = read_counter();

@@ -10,18 +10,6 @@
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
-namespace {
-
-constexpr const char* kClaimName = "/.parareal";
-
-// Another cluster gives the same ID to a run with the same request ID.
-std::string format_claim(const pb::RunStatus& run) {
-  return format_json({{"run_id", run.run_id()},
-                      {"submitted_at_ms", run.submitted_at_ms()},
-                      {"problem_sha256", format_hex(run.problem_digest())}});
-}
-
-}  // namespace
 
 RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus& run,
                          bool keeps_partial_mean)
@@ -30,20 +18,24 @@ RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus
       job_(run.job()),
       key_(format_delivery_key(job_.deliver_to(), job_.name(), run_id_,
                                has_command_model(job_.problem()))),
-      claim_(format_claim(run)),
+      claim_(store_, key_, run),
       keeps_partial_mean_(keeps_partial_mean) {}
-
-bool RunDelivery::has_definition(const pb::RunStatus& run) const {
-  return format_claim(run) == claim_;
-}
 
 Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
                                          const BlobOpener& open_blob,
                                          const ArrayOpener& open_array) {
   if (run.slices().empty()) return {};
-  const Result<int64_t> size_bytes = has_command_model(job_.problem())
-                                         ? publish_files(run, open_blob)
-                                         : publish_data_sets(run, read_array, open_array);
+  Result<bool> is_highest = true;
+  if (!has_command_model(job_.problem())) {
+    RETURN_IF_ERROR(claim_data_sets());
+    is_highest = raise_prefix(get_result_prefix(run));
+    RETURN_IF_ERROR(is_highest);
+  }
+  if (!*is_highest && run.state() == pb::RUN_STATE_RUNNING) return {};
+  const Result<int64_t> size_bytes =
+      has_command_model(job_.problem())
+          ? publish_files(run, open_blob)
+          : publish_data_sets(run, !*is_highest, read_array, open_array);
   RETURN_IF_ERROR(size_bytes);
   progress_.set_url(store_->get_url(key_));
   progress_.set_slice_count(run.slices_size());
@@ -52,21 +44,25 @@ Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayRe
 }
 
 Result<int64_t> RunDelivery::publish_files(const pb::RunStatus& run, const BlobOpener& open_blob) {
-  RETURN_IF_ERROR(claim_keys(
-      {fmt::format("{}/{}/{}", key_, format_slice_directory_name(0), kSliceDescriptionName)}));
+  const Result<bool> was_claimed = claim_.acquire(
+      {fmt::format("{}/{}/{}", key_, format_slice_directory_name(0), kSliceDescriptionName),
+       fmt::format("{}/{}", key_, kRunDescriptionName)});
+  RETURN_IF_ERROR(was_claimed);
+  if (!*was_claimed) command_delivery_.forget_objects();
   return command_delivery_.publish_slices(run, open_blob);
 }
 
-Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run,
+Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run, bool is_superseded,
                                                const ArrayReader& read_array,
                                                const ArrayOpener& open_array) {
-  RETURN_IF_ERROR(claim_data_sets());
   std::vector<pb::Certificate> certificates(run.slices_size());
   std::ranges::transform(run.slices(), certificates.begin(), &pb::SavedSlice::certificate);
   int64_t size_bytes = 0;
   // The first data set is labelled complete only after the second.
   for (SeriesDelivery& delivery : std::views::reverse(series_)) {
     if (run.state() != pb::RUN_STATE_RUNNING) delivery.data_set->require_confirmation();
+    delivery.data_set->set_covered_prefix(is_superseded ? std::optional(get_result_prefix(run))
+                                                        : std::nullopt);
     const Result<void> outcome = publish_series(
         delivery, certificates, run.state() != pb::RUN_STATE_COMPLETE, read_array, open_array);
     if (!outcome && outcome.error().code == ErrorCode::kNotFound) series_.clear();
@@ -76,40 +72,15 @@ Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run,
   return size_bytes;
 }
 
-Result<bool> RunDelivery::claim_keys(const std::vector<std::string>& marker_keys) {
-  const std::string claim_key = key_ + kClaimName;
-  const Result<std::optional<std::string>> stored_claim = store_->read_small_object(claim_key);
-  RETURN_IF_ERROR(stored_claim);
-  const bool is_claimed = stored_claim->has_value();
-  if (is_claimed && *stored_claim != claim_) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} belongs to another run with the same name and request ID; move it, or "
-                      "submit the job with a new request ID",
-                      store_->get_url(key_));
-  }
-  if (is_claimed) return true;
-  series_.clear();
-  for (const std::string& key : marker_keys) {
-    const Result<std::string> version = store_->read_version(key);
-    RETURN_IF_ERROR(version);
-    if (version->empty()) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} has a data set, but {} is absent; move that data set",
-                      store_->get_url(key.substr(0, key.rfind('/'))), store_->get_url(claim_key));
-  }
-  RETURN_IF_ERROR(store_->replace_object(claim_key, claim_, ""));
-  return false;
-}
-
 Result<void> RunDelivery::claim_data_sets() {
   const std::vector<ResultSeries> series_list = list_default_series(job_.problem());
   const std::array<std::string, 2> keys{key_, get_second_path(key_)};
   std::vector<std::string> marker_keys{keys[0] + "/.zgroup", keys[1] + "/.zgroup"};
   marker_keys.resize(series_list.size());
-  const Result<bool> is_claimed = claim_keys(marker_keys);
+  const Result<bool> is_claimed = claim_.acquire(marker_keys);
   RETURN_IF_ERROR(is_claimed);
+  if (!*is_claimed) series_.clear();
   if (!series_.empty()) return {};
-  RETURN_IF_ERROR(check_conditional_writes(key_ + kClaimName));
   for (const ResultSeries series : series_list) {
     series_.push_back(
         {series, RecordReader(job_.problem(), series, keeps_partial_mean_),
@@ -118,18 +89,18 @@ Result<void> RunDelivery::claim_data_sets() {
   return {};
 }
 
-Result<void> RunDelivery::check_conditional_writes(const std::string& claim_key) {
-  for (const std::string& wrong_version : {std::string(), compute_content_version("")}) {
-    const Result<std::string> outcome = store_->replace_object(claim_key, claim_, wrong_version);
-    if (outcome) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "the server of {} ignores If-Match or If-None-Match in a PUT; delivery needs both",
-          store_->get_url(""));
-    }
-    if (outcome.error().code != ErrorCode::kConflict) return outcome.error();
+Result<bool> RunDelivery::raise_prefix(const ResultPrefix& prefix) {
+  const std::optional<ResultPrefix> announced_prefix = claim_.find_prefix();
+  if (announced_prefix > prefix) return false;
+  // The claims of release 0.5.0 have no prefix.
+  for (size_t index = 0; !announced_prefix && index < series_.size(); ++index) {
+    const Result<ResultPrefix> stored_prefix =
+        read_data_set_prefix(*store_, index == 0 ? key_ : get_second_path(key_).string());
+    RETURN_IF_ERROR(stored_prefix);
+    if (*stored_prefix > prefix) return false;
   }
-  return {};
+  RETURN_IF_ERROR(claim_.announce_prefix(prefix));
+  return true;
 }
 
 // The writer holds the model's fields, each up to 32 MiB or a region, so it lasts for one call

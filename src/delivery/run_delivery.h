@@ -5,6 +5,7 @@
 
 #include "delivery/command_delivery.h"
 #include "delivery/record_reader.h"
+#include "delivery/result_claim.h"
 #include "delivery/stored_data_set.h"
 #include "protocol/client.pb.h"
 
@@ -19,9 +20,9 @@ class RunDelivery {
   RunDelivery& operator=(const RunDelivery&) = delete;
 
   // Whether `run` has the definition with which this was created.
-  bool has_definition(const pb::RunStatus& run) const;
+  bool has_definition(const pb::RunStatus& run) const { return claim_.has_definition(run); }
 
-  // Publishes the slices of `run`, which must have been read after the previous call. If the run
+  // Publishes the slices of `run`, unless the store has a higher prefix. If the run
   // has ended, success means that the store has confirmed every object. A command
   // model needs `open_blob` in place of `read_array`, and a large state needs `open_array`. Blocks.
   Result<void> publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
@@ -39,16 +40,14 @@ class RunDelivery {
     std::vector<PreparedRecord> stored_records{};  // Without their values.
   };
 
-  // Checks or writes the object that reserves the names, and returns whether it existed. Otherwise
-  // none of `marker_keys` may exist.
-  Result<bool> claim_keys(const std::vector<std::string>& marker_keys);
   // Also starts anew if the claim was absent.
   Result<void> claim_data_sets();
-  Result<void> check_conditional_writes(const std::string& claim_key);
+  // Announces `prefix` and returns true, unless the store has a higher one.
+  Result<bool> raise_prefix(const ResultPrefix& prefix);
   // Both return the size of the result in the store.
   Result<int64_t> publish_files(const pb::RunStatus& run, const BlobOpener& open_blob);
-  Result<int64_t> publish_data_sets(const pb::RunStatus& run, const ArrayReader& read_array,
-                                    const ArrayOpener& open_array);
+  Result<int64_t> publish_data_sets(const pb::RunStatus& run, bool is_superseded,
+                                    const ArrayReader& read_array, const ArrayOpener& open_array);
   Result<void> publish_series(SeriesDelivery& delivery,
                               std::span<const pb::Certificate> certificates, bool is_partial,
                               const ArrayReader& read_array, const ArrayOpener& open_array) const;
@@ -61,7 +60,7 @@ class RunDelivery {
   const std::string run_id_;
   const pb::Job job_;
   const std::string key_;  // Of the first series.
-  const std::string claim_;
+  ResultClaim claim_;
   const bool keeps_partial_mean_;
   std::list<SeriesDelivery> series_;
   CommandDelivery command_delivery_{store_, key_};

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <random>
+
 #include "common/file.h"
 #include "common/test_directory.h"
 #include "result/job_result.h"
@@ -22,12 +25,12 @@ class InterceptedStore final : public ObjectStore {
       : store_(open_directory_store(directory)), intercept_request_(std::move(intercept_request)) {}
 
   std::string get_url(const std::string& key) const override { return store_->get_url(key); }
-  Result<void> write_object(const std::string& key, std::string_view content) override {
+  Result<std::string> write_object(const std::string& key, std::string_view content) override {
     RETURN_IF_ERROR(intercept_request_());
     return store_->write_object(key, content);
   }
-  Result<void> write_stream(const std::string& key, int64_t size_bytes,
-                            const StreamReader& read_bytes) override {
+  Result<std::string> write_stream(const std::string& key, int64_t size_bytes,
+                                   const StreamReader& read_bytes) override {
     return store_->write_stream(key, size_bytes, read_bytes);
   }
   Result<std::string> replace_object(const std::string& key, std::string_view content,
@@ -40,13 +43,9 @@ class InterceptedStore final : public ObjectStore {
     RETURN_IF_ERROR(intercept_request_());
     return store_->read_version(key);
   }
-  Result<std::optional<int64_t>> read_size_bytes(const std::string& key) override {
+  Result<std::optional<StoredObject>> read_object(const std::string& key) override {
     RETURN_IF_ERROR(intercept_request_());
-    return store_->read_size_bytes(key);
-  }
-  Result<std::optional<std::string>> read_small_object(const std::string& key) override {
-    RETURN_IF_ERROR(intercept_request_());
-    return store_->read_small_object(key);
+    return store_->read_object(key);
   }
 
   bool ignores_conditions = false;
@@ -93,10 +92,11 @@ class RunDeliveryTest : public testing::Test {
     }
   }
 
-  Result<void> publish_prefix(RunDelivery& delivery, int slice_count) const {
+  Result<void> publish_prefix(RunDelivery& delivery, int slice_count,
+                              pb::RunState partial_state = pb::RUN_STATE_RUNNING) const {
     pb::RunStatus run = run_;
     run.mutable_slices()->DeleteSubrange(slice_count, kSliceCount - slice_count);
-    if (slice_count < kSliceCount) run.set_state(pb::RUN_STATE_RUNNING);
+    if (slice_count < kSliceCount) run.set_state(partial_state);
     return delivery.publish_slices(run,
                                    [&](const pb::Blob& blob) { return arrays_.at(blob.digest()); });
   }
@@ -174,6 +174,78 @@ TEST_F(RunDeliveryTest, RetryAfterAnyFailedRequestCompletesTheDelivery) {
     ASSERT_FALSE(has_prefix && is_confirmed);
     ASSERT_TRUE(is_confirmed || publish_prefix(delivery, kSliceCount));
     ASSERT_EQ(hash_files(directory), expected) << "failure_index=" << failure_index;
+  }
+}
+
+TEST_F(RunDeliveryTest, RestoredRunLeavesALongerResultUnchanged) {
+  define_run(25, 1);
+  for (const bool has_claim_without_prefix : {false, true}) {
+    const fs::path directory = create_store_directory();
+    deliver_whole_run(directory);
+    if (has_claim_without_prefix) {
+      const fs::path path = fs::directory_iterator(directory)->path() / ".parareal";
+      nlohmann::json claim = nlohmann::json::parse(*read_file(path, 1 << 20));
+      ASSERT_EQ(claim.erase("slice_count") + claim.erase("is_complete"), 2);
+      std::ofstream(path) << claim;
+    }
+    const Files expected = hash_files(directory);
+    RunDelivery delivery(open_directory_store(directory), run_, true);
+    for (int count = 1; count <= 6; ++count) EXPECT_TRUE(publish_prefix(delivery, count));
+    EXPECT_EQ(delivery.get_progress().slice_count(), 0);
+    EXPECT_TRUE(publish_prefix(delivery, 6, pb::RUN_STATE_CANCELLED));
+    EXPECT_EQ(delivery.get_progress().slice_count(), 6);
+    EXPECT_EQ(hash_files(directory), expected);
+  }
+}
+
+TEST_F(RunDeliveryTest, ChangedChunkOfEqualSizeIsWrittenAgain) {
+  define_run(25, 1);
+  const Files expected = deliver_whole_run(create_store_directory());
+  const fs::path directory = create_store_directory();
+  RunDelivery delivery(open_directory_store(directory), run_, true);
+  ASSERT_TRUE(publish_prefix(delivery, 6));
+  const fs::path path = fs::directory_iterator(directory)->path() / "u/0.0";
+  const std::string zeros(fs::file_size(path), '\0');
+  std::ofstream(path) << zeros;
+  EXPECT_FALSE(publish_prefix(delivery, kSliceCount));
+  EXPECT_TRUE(publish_prefix(delivery, kSliceCount) || publish_prefix(delivery, kSliceCount));
+  EXPECT_EQ(hash_files(directory), expected);
+}
+
+// Writers with unrelated statuses fail at random requests, or run while another one is paused.
+TEST_F(RunDeliveryTest, NoHistoryOfWritersLowersThePrefix) {
+  define_run(25, 1);
+  const Files expected = deliver_whole_run(create_store_directory());
+  for (int seed = 0; seed < 10; ++seed) {
+    std::mt19937 generator(seed);
+    const fs::path directory = create_store_directory();
+    const std::shared_ptr<ObjectStore> store = open_directory_store(directory);
+    const std::string key = fs::path(expected.begin()->first).begin()->string();
+    ResultPrefix max_prefix;
+    const auto publish_random_prefix = [&](RunDelivery& delivery) {
+      const int count = 1 + static_cast<int>(generator() % kSliceCount);
+      const bool has_ended = generator() % 2 == 0;
+      const Result<void> outcome = publish_prefix(
+          delivery, count, has_ended ? pb::RUN_STATE_CANCELLED : pb::RUN_STATE_RUNNING);
+      const ResultPrefix prefix = *read_data_set_prefix(*store, key);
+      EXPECT_GE(prefix, std::exchange(max_prefix, prefix)) << "seed=" << seed;
+      EXPECT_GE(prefix.slice_count, outcome && has_ended ? count : 0) << "seed=" << seed;
+      const fs::path array_path = directory / key / "time/.zarray";
+      if (!fs::exists(array_path)) return;
+      EXPECT_GE(nlohmann::json::parse(*read_file(array_path, 1 << 20))["shape"][0],
+                prefix.slice_count * 10 / 25)
+          << "seed=" << seed;
+    };
+    RunDelivery other_delivery(store, run_, true);
+    std::mutex mutex;
+    const auto inject_fault = [&]() -> Result<void> {
+      const std::scoped_lock lock(mutex);
+      if (generator() % 20 == 0) publish_random_prefix(other_delivery);
+      return generator() % 50 == 0 ? Error{ErrorCode::kIo, "injected"} : Result<void>();
+    };
+    RunDelivery delivery(std::make_shared<InterceptedStore>(directory, inject_fault), run_, true);
+    for (int attempt_index = 0; attempt_index < 8; ++attempt_index) publish_random_prefix(delivery);
+    EXPECT_EQ(deliver_whole_run(directory), expected) << "seed=" << seed;
   }
 }
 

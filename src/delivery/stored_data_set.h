@@ -2,15 +2,19 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
-#include "delivery/object_store.h"
+#include "delivery/immutable_objects.h"
+#include "delivery/result_prefix.h"
 #include "result/zarr_file.h"
 
 namespace parareal {
 
+// The prefix in the consolidated metadata of the data set `key`. Empty if that is absent.
+Result<ResultPrefix> read_data_set_prefix(ObjectStore& store, const std::string& key);
+
 // It replaces metadata only at versions that it has seen in earlier calls. The metadata therefore
-// never goes back if each caller reads the run's status after its previous write_metadata.
+// never goes back if each caller raises the claim's prefix to its own after its previous
+// write_metadata.
 class StoredDataSet final : public ZarrDestination {
  public:
   // With `may_have_chunks`, each chunk is written only if the store lacks it.
@@ -19,20 +23,21 @@ class StoredDataSet final : public ZarrDestination {
 
   // From now on, write_metadata succeeds only after the store has confirmed every object again.
   void require_confirmation() { requires_confirmation_ = true; }
-  int64_t get_size_bytes() const { return chunk_size_sum_bytes_ + metadata_size_bytes_; }
+  // While set, write_metadata replaces nothing, and requires the store to have at least `prefix`.
+  void set_covered_prefix(std::optional<ResultPrefix> prefix) { covered_prefix_ = prefix; }
+  int64_t get_size_bytes() const { return chunks_.get_size_bytes() + metadata_size_bytes_; }
   size_t get_stored_record_count() const { return stored_record_count_; }
 
   Result<void> write_chunk(const ZarrObject& chunk) override;
   void set_stored_record_count(size_t count) override { stored_record_count_ = count; }
   // Fails with kConflict if another writer has changed the metadata, and with kNotFound if an
-  // object has disappeared.
+  // object has disappeared or a chunk has changed.
   Result<void> write_metadata(const std::vector<ZarrObject>& objects) override;
   Result<void> commit() override { return {}; }
 
  private:
   std::string get_full_key(const std::string& key) const { return key_ + "/" + key; }
-  Error describe_loss(const std::string& key) const;
-  Result<void> confirm_chunks() const;
+  Result<void> check_covered_prefix(const ResultPrefix& prefix) const;
   Result<void> replace_objects(const std::vector<ZarrObject>& objects);
   // Fails with kConflict if a version has changed.
   Result<void> refresh_versions(const std::vector<ZarrObject>& objects);
@@ -41,9 +46,8 @@ class StoredDataSet final : public ZarrDestination {
   const std::string key_;
   const bool may_have_chunks_;
   bool requires_confirmation_ = false;
-  std::mutex chunk_mutex_;
-  std::map<std::string, int64_t> chunk_sizes_bytes_;
-  int64_t chunk_size_sum_bytes_ = 0;
+  std::optional<ResultPrefix> covered_prefix_;
+  ImmutableObjects chunks_{store_};
   size_t stored_record_count_ = 0;
   std::map<std::string, std::string> metadata_versions_;
   int64_t metadata_size_bytes_ = 0;
