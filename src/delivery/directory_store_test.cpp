@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 
 #include <set>
 
@@ -41,6 +42,13 @@ TEST(DirectoryStoreTest, StreamRemovesTheTemporaryFileOfAKilledWriter) {
   for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "state"))
     names.insert(entry.path().filename());
   EXPECT_EQ(names, (std::set<std::string>{".uploads", "restart"}));
+}
+
+TEST(DirectoryStoreTest, VersionsDoNotDependOnTheConfigurationOfOpenSsl) {
+  ASSERT_EQ(EVP_set_default_properties(nullptr, "fips=yes"), 1);
+  const std::string version = compute_content_version("");
+  ASSERT_EQ(EVP_set_default_properties(nullptr, ""), 1);
+  EXPECT_EQ(version, "\"d41d8cd98f00b204e9800998ecf8427e\"");
 }
 
 }  // namespace
