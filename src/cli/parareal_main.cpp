@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "cli/commands/commands.h"
+#include "command/inspection_process.h"
 
 namespace parareal::cli {
 namespace {
@@ -44,6 +45,8 @@ void add_commands(Command& root) {
 }  // namespace parareal::cli
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 2 && arguments[1] == parareal::kInspectionFlag)
+    return parareal::serve_inspection_request();
   // HDF5 fails on a file system without locks. Output needs none: it is renamed when complete.
   setenv("HDF5_USE_FILE_LOCKING", "FALSE", /*replace=*/0);
   return parareal::cli::run_command_line(argument_count, arguments, parareal::cli::add_commands);

@@ -142,6 +142,29 @@ bool is_zero(std::string_view bytes) {
   return bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
+Result<std::vector<fs::path>> unpack_files(const BlobFile& archive, const fs::path& directory,
+                                           const ArchiveNameMapper& map_name) {
+  Result<FileDescriptor> file = open_blob_file(archive);
+  RETURN_IF_ERROR(file);
+  BlobReader blob_reader(archive, *std::move(file), archive.size_bytes);
+  ArchiveReader reader(archive.size_bytes, std::bind_front(&BlobReader::read_chunk, &blob_reader));
+  std::vector<fs::path> paths;
+  while (true) {
+    const Result<std::optional<ArchiveEntry>> entry = reader.read_entry();
+    RETURN_IF_ERROR(entry);
+    if (!*entry) return paths;
+    const Result<std::string> name = map_name ? map_name((*entry)->name) : (*entry)->name;
+    RETURN_IF_ERROR(name);
+    if (!is_normal_relative_path(*name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} would become {}; expected a relative path without . or ..",
+                        (*entry)->name, *name);
+    }
+    RETURN_IF_ERROR(
+        unpack_file(reader, (*entry)->size_bytes, paths.emplace_back(directory / *name)));
+  }
+}
+
 }  // namespace
 
 bool is_normal_relative_path(std::string_view name) {
@@ -205,25 +228,11 @@ Result<void> ArchiveReader::skip_content() {
 
 Result<std::vector<fs::path>> unpack_archive(const BlobFile& archive, const fs::path& directory,
                                              const ArchiveNameMapper& map_name) {
-  Result<FileDescriptor> file = open_blob_file(archive);
-  RETURN_IF_ERROR(file);
-  BlobReader blob_reader(archive, *std::move(file), archive.size_bytes);
-  ArchiveReader reader(archive.size_bytes, std::bind_front(&BlobReader::read_chunk, &blob_reader));
-  std::vector<fs::path> paths;
-  while (true) {
-    const Result<std::optional<ArchiveEntry>> entry = reader.read_entry();
-    RETURN_IF_ERROR(entry);
-    if (!*entry) return paths;
-    const Result<std::string> name = map_name ? map_name((*entry)->name) : (*entry)->name;
-    RETURN_IF_ERROR(name);
-    if (!is_normal_relative_path(*name)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} would become {}; expected a relative path without . or ..",
-                        (*entry)->name, *name);
-    }
-    RETURN_IF_ERROR(
-        unpack_file(reader, (*entry)->size_bytes, paths.emplace_back(directory / *name)));
-  }
+  Result<std::vector<fs::path>> paths = unpack_files(archive, directory, map_name);
+  // A damaged copy says nothing about the blob.
+  if (!paths && paths.error().code == ErrorCode::kInvalidArgument)
+    RETURN_IF_ERROR(verify_blob_file(archive));
+  return paths;
 }
 
 }  // namespace parareal

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cstring>
+#include <fstream>
 #include <map>
 
 #include "common/test_directory.h"
@@ -86,6 +87,13 @@ TEST_F(ArchiveTest, AcceptsOnlyOneEncodingOfItsFiles) {
 TEST_F(ArchiveTest, UnpackingDetectsDamagedContent) {
   BlobFile archive = *pack_files({{"a", "1"}});
   archive.path = pack_files({{"a", "2"}})->path;
+  EXPECT_EQ(unpack_archive(archive, directory_.get_path() / "target").error().code,
+            ErrorCode::kDataLoss);
+}
+
+TEST_F(ArchiveTest, DamagedHeaderIsAFaultOfTheCopy) {
+  const BlobFile archive = *pack_files({{"a", "1"}});
+  std::fstream(archive.path, std::ios::in | std::ios::out).put('b');
   EXPECT_EQ(unpack_archive(archive, directory_.get_path() / "target").error().code,
             ErrorCode::kDataLoss);
 }

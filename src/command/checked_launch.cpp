@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <cstdio>
 
-#include "restart/canonical_file.h"
 #include "restart/hang_detector.h"
 #include "restart/launch_logs.h"
-#include "restart/state_validation.h"
+#include "restart/output_kinds.h"
 
 namespace parareal {
 namespace {
@@ -21,26 +21,56 @@ std::vector<LaunchFile> list_logs(const Launch& launch) {
   return logs;
 }
 
-Result<void> check_state_patterns(const pb::CommandModel& model, const Launch& launch) {
-  for (int index = 0; index < model.state_size(); ++index) {
-    const std::string& pattern = launch.get_plan().state_patterns[index];
-    const auto count = std::ranges::count_if(launch.list_state_files(), [&](const StateFile& file) {
-      return find_matching_pattern({pattern}, file.name).has_value();
-    });
-    if (count == 0) {
-      return make_error(ErrorCode::kModelFailure,
-                        "the command wrote no regular file that matches {:?} of model.state",
-                        pattern);
-    }
-    if (const std::string& read = model.state(index).read();
-        count > 1 && !read.empty() && read.find('*') == std::string::npos) {
-      return make_error(ErrorCode::kModelFailure,
-                        "the command wrote {} files that match {:?} of model.state; expected one, "
-                        "because read={:?} has no *",
-                        count, pattern, read);
-    }
+Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launch, int index) {
+  const std::string& pattern = launch.get_plan().state_patterns[index];
+  const StateNames& names = launch.get_end_state_names();
+  int count = 0;
+  bool is_read_name_used = false;
+  for (const StateFile& file : launch.list_state_files()) {
+    if (!file.is_modified || !find_matching_pattern({pattern}, file.name)) continue;
+    ++count;
+    is_read_name_used |= *names.get_read_name(file.name) == names.apply_rule(index, file.name);
   }
-  return {};
+  if (count == 0) {
+    return make_error(ErrorCode::kModelFailure,
+                      "the command wrote no regular file that matches {:?} of model.state",
+                      pattern);
+  }
+  const std::string& read = model.state(index).read();
+  if (read.empty()) return {};
+  if (count > 1 && read.find('*') == std::string::npos) {
+    return make_error(ErrorCode::kModelFailure,
+                      "the command wrote {} files that match {:?} of model.state; expected one, "
+                      "because read={:?} has no *",
+                      count, pattern, read);
+  }
+  if (is_read_name_used) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "read={:?} of model.state applies to no file, because an earlier rule renames "
+                    "each file that {:?} matches; expected this rule before that one",
+                    read, pattern);
+}
+
+// Every rule that matches applies.
+Result<LaunchFile> describe_state_file(const pb::CommandModel& model, const Launch& launch,
+                                       const StateFile& state_file) {
+  LaunchFile file{.name = state_file.name, .path = state_file.path};
+  file.is_carried = state_file.is_carried;
+  for (int index = 0; index < model.state_size(); ++index) {
+    if (!find_matching_pattern({launch.get_plan().state_patterns[index]}, file.name)) continue;
+    const pb::CommandModel::StateRule& rule = model.state(index);
+    if (file.type.empty()) file.type = rule.type();
+    if (!rule.type().empty() && rule.type() != file.type) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} matches rules of model.state with type={:?} and type={:?}; expected "
+                        "one type",
+                        file.name, file.type, rule.type());
+    }
+    const Result<ExpectedValues> values = render_expected_values(rule, launch.get_variables());
+    RETURN_IF_ERROR(values);
+    file.expected_values.insert(values->begin(), values->end());
+  }
+  return file;
 }
 
 Result<void> run_monitored_command(Launch& launch, const pb::CommandModel& model,
@@ -58,30 +88,48 @@ Result<void> run_monitored_command(Launch& launch, const pb::CommandModel& model
   return launch.run(monitor, time_zone);
 }
 
-Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& model) {
+// The new names have nothing that a library could interpret, and outlive the launch.
+Result<void> move_files(LaunchFiles& files, const std::filesystem::path& directory) {
+  int file_count = 0;
+  for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
+    for (LaunchFile& file : *list) {
+      const std::filesystem::path source =
+          std::exchange(file.path, directory / std::to_string(file_count++));
+      if (std::rename(source.c_str(), file.path.c_str()) != 0)
+        return make_errno_error("rename", source);
+    }
+  }
+  return {};
+}
+
+Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& model,
+                                const restart::LaunchRequest& request,
+                                const restart::FileInspector& inspector) {
   RETURN_IF_ERROR(restart::check_success_text(list_logs(launch), model.success()));
-  RETURN_IF_ERROR(check_state_patterns(model, launch));
+  for (int index = 0; index < model.state_size(); ++index)
+    RETURN_IF_ERROR(check_state_rule(model, launch, index));
   LaunchFiles files;
-  for (const StateFile& file : launch.list_state_files()) {
-    const Result<ExpectedValues> values =
-        render_expected_values(*file.rule, launch.get_variables());
-    RETURN_IF_ERROR(values);
-    files.state.push_back({file.name, file.path, file.rule->type()});
-    RETURN_IF_ERROR(restart::validate_state_file(files.state.back(), *values));
+  for (const StateFile& state_file : launch.list_state_files()) {
+    const Result<LaunchFile> file = describe_state_file(model, launch, state_file);
+    RETURN_IF_ERROR(file);
+    files.state.push_back(*file);
   }
   for (const ArchiveSource& file : launch.list_output_files()) {
     LaunchFile& output = files.outputs.emplace_back(LaunchFile{file.name, file.path});
+    output.start_step = request.start_step;
     for (int index = 0; index < model.outputs_size(); ++index) {
       if (find_matching_pattern({launch.get_plan().output_patterns[index]}, file.name))
         output.patterns.push_back(model.outputs(index));
     }
   }
+  restart::assign_output_kinds(files.outputs, [&](const std::string& placeholder) {
+    const Result<std::string> text = launch.get_variables().render(placeholder);
+    return text ? *text : "*";
+  });
+  RETURN_IF_ERROR(move_files(files, request.directory));
   const std::vector attributes(model.volatile_attributes().begin(),
                                model.volatile_attributes().end());
-  for (const std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
-    for (const LaunchFile& file : *list)
-      RETURN_IF_ERROR(restart::canonicalize_file(file, attributes));
-  }
+  RETURN_IF_ERROR(inspector.prepare_files(request.directory, attributes, files));
   return files;
 }
 
@@ -92,9 +140,11 @@ Result<ExpectedValues> render_expected_values(const pb::CommandModel::StateRule&
   ExpectedValues values;
   for (const pb::CommandModel::NamedTemplate& entry : rule.expected()) {
     const Result<std::string> text = variables.render(entry.text());
-    if (text &&
-        boost::conversion::try_lexical_convert(boost::trim_copy(*text), values[entry.name()]))
+    if (double value = 0;
+        text && boost::conversion::try_lexical_convert(boost::trim_copy(*text), value)) {
+      values.emplace(entry.name(), value);
       continue;
+    }
     return make_error(ErrorCode::kInvalidArgument, "expected.{} of model.state: {}", entry.name(),
                       text ? fmt::format("{:?} is not a number", *text) : text.error().message);
   }
@@ -104,12 +154,15 @@ Result<ExpectedValues> render_expected_values(const pb::CommandModel::StateRule&
 Result<LaunchFiles> run_checked_launch(Launch& launch, const ModelImage& image,
                                        const pb::CommandModel& model,
                                        const InterruptCheck& check_interrupt,
-                                       const std::string& time_zone) {
+                                       const restart::LaunchRequest& request,
+                                       const restart::FileInspector& inspector) {
   RETURN_IF_ERROR(image.check_files());
-  const Result<void> outcome = run_monitored_command(launch, model, check_interrupt, time_zone);
+  const Result<void> outcome =
+      run_monitored_command(launch, model, check_interrupt, request.time_zone);
   RETURN_IF_ERROR(check_interrupt());
   RETURN_IF_ERROR(image.check_files());
-  Result<LaunchFiles> files = outcome ? check_files(launch, model) : outcome.error();
+  Result<LaunchFiles> files =
+      outcome ? check_files(launch, model, request, inspector) : outcome.error();
   if (files) return files;
   const StepRange steps = launch.get_steps();
   return restart::append_log_excerpt(

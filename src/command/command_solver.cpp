@@ -1,11 +1,10 @@
 #include "command/command_solver.h"
 
 #include <algorithm>
-#include <cstdio>
 
+#include "command/inspection_process.h"
 #include "common/utf8.h"
 #include "host/scratch_directory.h"
-#include "restart/split_check.h"
 #include "scheme/model/task_execution.h"
 
 namespace parareal {
@@ -22,26 +21,15 @@ Result<BlobFile> archive_files(std::span<const LaunchFile> files, const fs::path
   return write_archive(std::move(sources), path);
 }
 
-Result<SliceArchives> archive_slice(const LaunchFiles& files, const fs::path& state_path,
-                                    const fs::path& outputs_path) {
+Result<void> archive_slice(const LaunchFiles& files, const fs::path& state_path,
+                           const fs::path& outputs_path, SliceArchives& archives) {
   const Result<BlobFile> state = archive_files(files.state, state_path);
   RETURN_IF_ERROR(state);
-  if (files.outputs.empty()) return SliceArchives{*state};
+  archives.state = *state;
+  if (files.outputs.empty()) return {};
   const Result<BlobFile> outputs = archive_files(files.outputs, outputs_path);
   RETURN_IF_ERROR(outputs);
-  return SliceArchives{*state, *outputs};
-}
-
-// Lets `files` outlive their launch.
-Result<void> move_files(LaunchFiles& files, const fs::path& directory) {
-  int file_count = 0;
-  for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
-    for (LaunchFile& file : *list) {
-      const fs::path source = std::exchange(file.path, directory / std::to_string(file_count++));
-      if (std::rename(source.c_str(), file.path.c_str()) != 0)
-        return make_errno_error("rename", source);
-    }
-  }
+  archives.outputs = *outputs;
   return {};
 }
 
@@ -52,7 +40,9 @@ restart::SplitCheckOptions make_split_check_options(const pb::Problem& problem) 
       .step_multiple = std::max<int64_t>(problem.step_multiple(), 1),
       .output_patterns = {model.outputs().begin(), model.outputs().end()},
       .launch_dependent_variables = {model.launch_dependent_variables().begin(),
-                                     model.launch_dependent_variables().end()}};
+                                     model.launch_dependent_variables().end()},
+      .calendar = {parse_date(model.start_date()),
+                   Calendar(static_cast<Calendar::Kind>(model.calendar())), model.dt_s()}};
   for (int index = 0; index < problem.slice_count(); ++index) {
     options.boundary_steps.push_back(options.boundary_steps.back() +
                                      get_step_range(problem, index).step_count);
@@ -76,8 +66,6 @@ CommandTaskOutput make_task_output(const SliceArchives& archives, int64_t step_c
     blob.set_digest(file.digest);
     blob.set_size_bytes(file.size_bytes);
   }
-  output.result.mutable_checked_output_kinds()->Add(archives.checked_output_kinds.begin(),
-                                                    archives.checked_output_kinds.end());
   output.result.set_work(static_cast<double>(step_count));
   return output;
 }
@@ -86,57 +74,66 @@ CommandTaskOutput make_task_output(const SliceArchives& archives, int64_t step_c
 
 Result<SliceArchives> CommandSolver::solve(StepRange steps, const BlobFile& start_state,
                                            const fs::path& state_path, const fs::path& outputs_path,
-                                           const restart::OutputKinds& checked_output_kinds) const {
-  if (const StepRange first = get_step_range(problem_, 0);
-      steps.first_step_index == first.first_step_index && steps.step_count == first.step_count) {
-    const Result<fs::path> directory = create_scratch_directory();
-    RETURN_IF_ERROR(directory);
-    Result<SliceArchives> archives =
-        solve_with_split_check(start_state, *directory, state_path, outputs_path);
-    remove_scratch_directory(*directory);
-    return archives;
-  }
-  const Result<std::unique_ptr<Launch>> launch =
-      Launch::create(image_, problem_, steps, &start_state);
-  RETURN_IF_ERROR(launch);
-  const Result<LaunchFiles> files = run_launch(**launch, /*time_zone=*/"");
-  RETURN_IF_ERROR(files);
-  RETURN_IF_ERROR(restart::check_output_kinds(files->outputs, checked_output_kinds));
-  return archive_slice(*files, state_path, outputs_path);
+                                           const SliceHistory& history) const {
+  const Result<fs::path> directory = create_scratch_directory();
+  RETURN_IF_ERROR(directory);
+  SliceArchives archives;
+  const Result<LaunchFiles> files = run_launches(steps, start_state, history, *directory, archives);
+  const Result<void> outcome =
+      files ? archive_slice(*files, state_path, outputs_path, archives) : files.error();
+  remove_scratch_directory(*directory);
+  RETURN_IF_ERROR(outcome);
+  return archives;
 }
 
-Result<LaunchFiles> CommandSolver::run_launch(Launch& launch, const std::string& time_zone) const {
-  return run_checked_launch(launch, image_, problem_.model().command(), check_interrupt_,
-                            time_zone);
-}
-
-Result<SliceArchives> CommandSolver::solve_with_split_check(const BlobFile& start_state,
-                                                            const fs::path& scratch_directory,
-                                                            const fs::path& state_path,
-                                                            const fs::path& outputs_path) const {
-  int64_t launched_step_count = 0;
-  const auto run_request = [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
-    const StepRange steps{request.start_step, request.end_step - request.start_step};
-    launched_step_count += steps.step_count;
+Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile& start_state,
+                                                const SliceHistory& history,
+                                                const fs::path& scratch_directory,
+                                                SliceArchives& archives) const {
+  const restart::FileInspector inspector(
+      std::bind_front(run_inspection_process, image_.isolation, check_interrupt_));
+  const BlobFile* first_state = &start_state;
+  archives.check_step_count = -steps.step_count;
+  const restart::LaunchFunction run_launch =
+      [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
+    const StepRange launch_steps{request.start_step, request.end_step - request.start_step};
+    archives.check_step_count += launch_steps.step_count;
     const Result<BlobFile> state =
         request.previous ? archive_files(request.previous->state, scratch_directory / "state")
-                         : start_state;
+                         : BlobFile();
     RETURN_IF_ERROR(state);
-    const Result<std::unique_ptr<Launch>> launch = Launch::create(image_, problem_, steps, &*state);
+    const Result<std::unique_ptr<Launch>> launch =
+        Launch::create(image_, problem_, launch_steps, request.previous ? &*state : first_state);
     RETURN_IF_ERROR(launch);
-    Result<LaunchFiles> files = run_launch(**launch, request.time_zone);
-    if (files) RETURN_IF_ERROR(move_files(*files, request.directory));
-    return files;
+    return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt_,
+                              request, inspector);
   };
-  const Result<restart::SplitCheckResult> check =
-      restart::check_split(make_split_check_options(problem_), scratch_directory, run_request);
-  RETURN_IF_ERROR(check);
-  Result<SliceArchives> archives = archive_slice(check->first_slice, state_path, outputs_path);
-  RETURN_IF_ERROR(archives);
-  archives->check_step_count = launched_step_count - get_step_range(problem_, 0).step_count;
-  archives->check_summary = check->summary;
-  archives->checked_output_kinds = check->output_kinds;
-  return archives;
+  const restart::SplitCheckOptions options = make_split_check_options(problem_);
+  const restart::SplitCheckContext context{options, scratch_directory, run_launch, inspector};
+  const int slice_index = find_slice_index(problem_, steps.first_step_index);
+  const int64_t end_step = steps.first_step_index + steps.step_count;
+  if (slice_index == 0 && end_step == options.boundary_steps[1]) {
+    const Result<restart::SplitCheckResult> check = restart::check_split(context);
+    RETURN_IF_ERROR(check);
+    archives.check_summary = check->summary;
+    archives.checked_scope = check->scope;
+    return check->first_slice;
+  }
+
+  const fs::path directory = scratch_directory / "slice";
+  RETURN_IF_ERROR(create_directories_durably(directory));
+  Result<LaunchFiles> files =
+      run_launch({steps.first_step_index, end_step, nullptr, directory, ""});
+  // Release 0.5.0 has stored only kinds.
+  const restart::CheckedScope& scope = history.checked_scope;
+  if (!files || slice_index == 0 || (scope.evidence.empty() && scope.output_kinds.empty()))
+    return files;
+  first_state = history.initial_state;
+  const Result<std::string> evidence =
+      restart::check_later_slice(context, slice_index, end_step, *files, scope);
+  RETURN_IF_ERROR(evidence);
+  archives.checked_scope = {scope.output_kinds, *evidence};
+  return files;
 }
 
 Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
@@ -159,14 +156,22 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
   const StepRange steps = get_step_range(problem_, task.slice_index());
   const Result<SliceArchives> archives =
       solve(steps, inputs.front(), get_output_path(0), get_output_path(1),
-            {task.checked_output_kinds().begin(), task.checked_output_kinds().end()});
+            {{{task.checked_output_kinds().begin(), task.checked_output_kinds().end()},
+              task.restart_evidence()},
+             initial_state});
   if (!archives && archives.error().code == ErrorCode::kInvalidArgument) {
     CommandTaskOutput refusal;  // Every host would give it, so it is the task's value.
     refusal.result.set_failure(escape_invalid_utf8(archives.error().message));
     return refusal;
   }
   RETURN_IF_ERROR(archives);
-  return make_task_output(*archives, steps.step_count + archives->check_step_count);
+  CommandTaskOutput output =
+      make_task_output(*archives, steps.step_count + archives->check_step_count);
+  const auto& [kinds, evidence] = archives->checked_scope;
+  if (task.slice_index() == 0)
+    output.result.mutable_checked_output_kinds()->Add(kinds.begin(), kinds.end());
+  if (evidence != task.restart_evidence()) output.result.set_restart_evidence(evidence);
+  return output;
 }
 
 }  // namespace parareal

@@ -8,18 +8,23 @@
 #include <vector>
 
 #include "command/checked_launch.h"
-#include "restart/output_kinds.h"
+#include "restart/split_check.h"
 
 namespace parareal {
 
 struct SliceArchives {
   BlobFile state;
-  std::optional<BlobFile> outputs{};  // Absent if the launch has written none.
-  // Only the first slice has these: the further steps that the split check has run, its
-  // finding, and the outputs that it has compared.
-  int64_t check_step_count = 0;
-  std::string check_summary{};
-  restart::OutputKinds checked_output_kinds{};
+  std::optional<BlobFile> outputs{};      // Absent if the launch has written none.
+  int64_t check_step_count = 0;           // The further steps that the split check has run.
+  std::string check_summary{};            // Only of the first slice.
+  restart::CheckedScope checked_scope{};  // For the next slice.
+};
+
+// What a slice after the first needs for its split check. One that only repeats a saved slice has
+// none.
+struct SliceHistory {
+  restart::CheckedScope checked_scope{};
+  const BlobFile* initial_state = nullptr;  // The run's, or null for none.
 };
 
 struct CommandTaskOutput {
@@ -41,12 +46,11 @@ class CommandSolver {
 
   // Runs one launch, and writes its archives to the two paths. A failure of the model gives
   // kModelFailure. It may be a fault of this host, and so is not the slice's value. Thread-safe.
-  // The steps of the first slice also run the split check, whose refusal is kInvalidArgument.
-  // So is an output outside `checked_output_kinds`, which a repeated slice may leave empty.
+  // `steps` begin a slice. The split check's refusal is kInvalidArgument.
   Result<SliceArchives> solve(StepRange steps, const BlobFile& start_state,
                               const std::filesystem::path& state_path,
                               const std::filesystem::path& outputs_path,
-                              const restart::OutputKinds& checked_output_kinds) const;
+                              const SliceHistory& history) const;
 
   // `inputs` are those of `task`. `initial_state` is the problem's input of that name, or null.
   Result<CommandTaskOutput> run_task(const pb::Task& task, std::span<const BlobFile> inputs,
@@ -54,11 +58,11 @@ class CommandSolver {
                                      const OutputPathGetter& get_output_path) const;
 
  private:
-  Result<restart::LaunchFiles> run_launch(Launch& launch, const std::string& time_zone) const;
-  Result<SliceArchives> solve_with_split_check(const BlobFile& start_state,
-                                               const std::filesystem::path& scratch_directory,
-                                               const std::filesystem::path& state_path,
-                                               const std::filesystem::path& outputs_path) const;
+  // Leaves the slice's files under `scratch_directory`, and fills in the rest of `archives`.
+  Result<restart::LaunchFiles> run_launches(StepRange steps, const BlobFile& start_state,
+                                            const SliceHistory& history,
+                                            const std::filesystem::path& scratch_directory,
+                                            SliceArchives& archives) const;
 
   const ModelImage image_;
   const pb::Problem problem_;

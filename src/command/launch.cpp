@@ -3,13 +3,33 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "command/work_directory.h"
+#include <regex>
+
 #include "host/scratch_directory.h"
 
 namespace parareal {
 namespace {
 
 constexpr off_t kForwardedLogSizeBytes = off_t{64} << 10;
+
+// Whether `names` has `name` with the last step of `steps` in place of the first.
+bool has_later_version(const std::string& name, StepRange steps,
+                       const std::set<std::string>& names) {
+  static const std::regex kNumber(R"(\d+)");
+  for (std::sregex_iterator number(name.begin(), name.end(), kNumber), end; number != end;
+       ++number) {
+    const auto format_step = [&](int64_t step) {
+      return fmt::format("{:0{}}", step, number->length());
+    };
+    if (number->str() == format_step(steps.first_step_index) &&
+        names.contains(
+            std::string(name).replace(number->position(), number->length(),
+                                      format_step(steps.first_step_index + steps.step_count)))) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -35,12 +55,18 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
   const auto start_variables = TemplateVariables::create_for_state(problem, steps.first_step_index);
   const Result<StateNames> state_names = StateNames::create(launch->model_, start_variables);
   RETURN_IF_ERROR(state_names);
+  Result<StateNames> end_state_names = StateNames::create(launch->model_, launch->state_variables_);
+  RETURN_IF_ERROR(end_state_names);
+  launch->end_state_names_ = *std::move(end_state_names);
   const Result<std::filesystem::path> directory = create_scratch_directory();
   RETURN_IF_ERROR(directory);
   launch->scratch_directory_ = *directory;
   launch->log_files_ = {{"standard output", *directory / "output"}};
-  RETURN_IF_ERROR(create_work_directory(launch->get_work_directory(), image, launch->plan_,
-                                        launch->variables_, start_state, *state_names));
+  Result<StagedFiles> staged_files =
+      create_work_directory(launch->get_work_directory(), image, launch->plan_, launch->variables_,
+                            start_state, *state_names);
+  RETURN_IF_ERROR(staged_files);
+  launch->staged_files_ = *std::move(staged_files);
   return launch;
 }
 
@@ -58,23 +84,57 @@ Result<void> Launch::run(const CommandMonitor& monitor, const std::string& time_
 }
 
 std::set<std::string> Launch::list_used_variables() const {
-  std::ignore = StateNames::create(model_, state_variables_);  // Renders each `read`.
   std::set<std::string> names = variables_.get_used_names();
   names.insert(state_variables_.get_used_names().begin(), state_variables_.get_used_names().end());
   return names;
 }
 
 Result<void> Launch::classify_written_files() {
-  const Result<std::vector<std::string>> names = list_written_files(get_work_directory());
-  RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
+  Result<std::map<std::string, FileChange>> changes =
+      list_file_changes(get_work_directory(), staged_files_);
+  RETURN_IF_ERROR(changes);
+  for (const auto& [name, change] : *changes) {
+    if (change == FileChange::kNone || !find_matching_pattern(plan_.state_patterns, name)) continue;
+    state_files_.push_back({{name, get_work_directory() / name},
+                            /*is_modified=*/change == FileChange::kModified,
+                            /*is_carried=*/false});
+  }
+  const Result<void> outcome = carry_start_files(*changes);
+  for (const auto& [name, change] : *changes) {
+    if (change == FileChange::kNone || find_matching_pattern(plan_.state_patterns, name)) continue;
     const ArchiveSource file{name, get_work_directory() / name};
-    if (const std::optional<int> index = find_matching_pattern(plan_.state_patterns, name)) {
-      state_files_.push_back({file, &model_.state(*index)});
-    } else if (find_matching_pattern(plan_.log_patterns, name)) {
-      log_files_.push_back(file);
+    if (find_matching_pattern(plan_.log_patterns, name)) {
+      if (change == FileChange::kModified) log_files_.push_back(file);
     } else if (find_matching_pattern(plan_.output_patterns, name)) {
       output_files_.push_back(file);
+    }
+  }
+  return outcome;
+}
+
+Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& changes) {
+  std::set<std::string> written_names, replaced_names, created_names;
+  for (const StateFile& file : state_files_) {
+    written_names.insert(file.name);
+    replaced_names.insert(*end_state_names_.get_read_name(file.name));
+  }
+  created_names = replaced_names;
+  for (const std::string& name : staged_files_.state_names) created_names.erase(name);
+  for (const std::string& read_name : staged_files_.state_names) {
+    const std::optional<std::string> name = end_state_names_.find_written_name(read_name);
+    if (!name || replaced_names.contains(read_name) || written_names.contains(read_name) ||
+        has_later_version(read_name, steps_, created_names)) {
+      continue;
+    }
+    if (changes.erase(read_name) > 0) {
+      state_files_.push_back({{*name, get_work_directory() / read_name},
+                              /*is_modified=*/false,
+                              /*is_carried=*/true});
+    } else if (std::error_code error; exists(image_.model_directory / read_name, error)) {
+      return make_error(ErrorCode::kModelFailure,
+                        "the command removed the restart file {}, so the next launch would read "
+                        "that of model.directory; expected the command to keep or rewrite it",
+                        read_name);
     }
   }
   return {};

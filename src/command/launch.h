@@ -5,12 +5,14 @@
 
 #include "command/archive.h"
 #include "command/launch_plan.h"
+#include "command/work_directory.h"
 #include "host/command_process.h"
 
 namespace parareal {
 
 struct StateFile : ArchiveSource {
-  const pb::CommandModel::StateRule* rule;  // The first that matches.
+  bool is_modified;  // As FileChange::kModified.
+  bool is_carried;   // It is a file of the start state that the launch has not replaced.
 };
 
 class Launch {
@@ -28,6 +30,7 @@ class Launch {
   Result<void> run(const CommandMonitor& monitor, const std::string& time_zone = "");
 
   // These list the regular files that `run` has written, also if it failed, and no file twice.
+  // The state also has the files of the start state that remain.
   const std::vector<StateFile>& list_state_files() const { return state_files_; }
   const std::vector<ArchiveSource>& list_output_files() const { return output_files_; }
   // The first has the command's standard output and error, and exists from the start of `run` on.
@@ -35,6 +38,7 @@ class Launch {
 
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
+  const StateNames& get_end_state_names() const { return end_state_names_; }
   const TemplateVariables& get_variables() const { return variables_; }
   // Holds the work directory and the command's standard output.
   const std::filesystem::path& get_scratch_directory() const { return scratch_directory_; }
@@ -45,6 +49,8 @@ class Launch {
  private:
   Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps);
   Result<void> classify_written_files();
+  // Removes the files that it adds to the state from `changes`.
+  Result<void> carry_start_files(std::map<std::string, FileChange>& changes);
   void forward_log_files() const;
 
   const ModelImage& image_;
@@ -53,6 +59,8 @@ class Launch {
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;
   LaunchPlan plan_;
+  StateNames end_state_names_;
+  StagedFiles staged_files_;
   std::filesystem::path scratch_directory_;
   std::vector<StateFile> state_files_;
   std::vector<ArchiveSource> output_files_;

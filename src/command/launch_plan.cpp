@@ -46,12 +46,21 @@ Result<void> check_renaming(const std::string& write, const std::string& read) {
                     write, read);
 }
 
+// `pattern` matches `name`. A * of `replacement` stands for what the only * of `pattern` matches.
+std::string substitute_match(const std::string& name, const std::string& pattern,
+                             std::string replacement) {
+  if (const size_t offset = replacement.find('*'); offset != std::string::npos)
+    replacement.replace(offset, 1, name, pattern.find('*'), name.size() + 1 - pattern.size());
+  return replacement;
+}
+
 }  // namespace
 
 Result<LaunchPlan> make_launch_plan(const pb::CommandModel& model,
                                     const TemplateVariables& variables,
                                     const TemplateVariables& state_variables) {
   LaunchPlan plan;
+  plan.success_text = model.success();
   for (const std::string& text : model.arguments()) {
     const Result<std::string> argument = render_key(variables, "command", text);
     RETURN_IF_ERROR(argument);
@@ -105,13 +114,28 @@ Result<std::string> StateNames::get_read_name(const std::string& written_name) c
                       "the start state has the file {}; expected one that model.state matches: {}",
                       written_name, fmt::join(write_patterns_, ", "));
   }
-  std::string name = read_patterns_[*index];
-  if (name.empty()) return written_name;
-  const std::string& pattern = write_patterns_[*index];
-  if (const size_t offset = name.find('*'); offset != std::string::npos)
-    name.replace(offset, 1, written_name, pattern.find('*'),
-                 written_name.size() + 1 - pattern.size());
-  return name;
+  return apply_rule(*index, written_name);
+}
+
+std::string StateNames::apply_rule(int rule_index, const std::string& written_name) const {
+  const std::string& read = read_patterns_[rule_index];
+  return read.empty() ? written_name
+                      : substitute_match(written_name, write_patterns_[rule_index], read);
+}
+
+std::optional<std::string> StateNames::find_written_name(const std::string& read_name) const {
+  for (size_t index = 0; index < read_patterns_.size(); ++index) {
+    const std::string& read = read_patterns_[index];
+    if (!read.empty() &&
+        (read.find('*') == std::string::npos || !find_matching_pattern({read}, read_name))) {
+      continue;
+    }
+    std::string name =
+        read.empty() ? read_name : substitute_match(read_name, read, write_patterns_[index]);
+    if (const Result<std::string> result = get_read_name(name); result && *result == read_name)
+      return name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace parareal

@@ -17,6 +17,7 @@ struct LaunchPlan {
   std::vector<std::string> state_patterns;  // One for each state rule.
   std::vector<std::string> output_patterns;
   std::vector<std::string> log_patterns;
+  std::string success_text;
 };
 
 // Fails with kInvalidArgument, and names the job key. `state_variables` are those of the launch's
@@ -36,7 +37,12 @@ class StateNames {
   static Result<StateNames> create(const pb::CommandModel& model,
                                    const TemplateVariables& state_variables);
 
+  // The first rule that matches gives it.
   Result<std::string> get_read_name(const std::string& written_name) const;
+  // Requires that the rule matches.
+  std::string apply_rule(int rule_index, const std::string& written_name) const;
+  // Inverts get_read_name. Returns nothing if no rule, or only one for a single file, gives it.
+  std::optional<std::string> find_written_name(const std::string& read_name) const;
 
  private:
   std::vector<std::string> write_patterns_;

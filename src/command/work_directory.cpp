@@ -5,8 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <thread>
 
 #include "command/archive.h"
+#include "restart/binary_file.h"
+#include "restart/launch_logs.h"
 
 namespace parareal {
 namespace {
@@ -33,6 +37,39 @@ bool is_template(const fs::directory_entry& entry) {
   return entry.path().extension() == ".template" && entry.is_regular_file(ignored_error);
 }
 
+// Throws fs::filesystem_error.
+std::map<std::string, struct stat> list_regular_files(const fs::path& directory) {
+  std::map<std::string, struct stat> statuses;
+  for (const fs::path& path : fs::recursive_directory_iterator(directory)) {
+    struct stat status{};
+    if (lstat(path.c_str(), &status) != 0)
+      throw fs::filesystem_error("stat", path, {errno, std::generic_category()});
+    if (S_ISREG(status.st_mode)) statuses[path.lexically_relative(directory)] = status;
+  }
+  return statuses;
+}
+
+std::pair<time_t, long> get_change_time(const struct stat& status) {
+  return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+// Change times are coarse. After this, any change gives a staged file another one.
+Result<void> wait_for_new_change_time(const fs::path& directory) {
+  std::optional<std::pair<time_t, long>> first_time;
+  for (int attempt_count = 0; attempt_count < 3000; ++attempt_count) {
+    struct stat status{};
+    if (utimensat(AT_FDCWD, directory.c_str(), nullptr, 0) != 0 ||
+        stat(directory.c_str(), &status) != 0) {
+      return make_errno_error("set the time of", directory);
+    }
+    if (first_time && get_change_time(status) != *first_time) return {};
+    if (first_time) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    first_time = get_change_time(status);
+  }
+  return make_error(ErrorCode::kIo, "the change time of {} has not advanced within 3 s",
+                    directory.string());
+}
+
 // Its functions throw fs::filesystem_error.
 class ModelFileStager {
  public:
@@ -40,8 +77,19 @@ class ModelFileStager {
                   const TemplateVariables& variables)
       : directory_(directory), image_(image), plan_(plan), variables_(variables) {}
 
+  Result<void> stage_files() {
+    RETURN_IF_ERROR(stage_directory(""));
+    // A pattern matches only regular files.
+    for (const auto& [name, target] : declared_links_) {
+      const bool is_staged = fs::is_regular_file(fs::symlink_status(directory_ / target));
+      RETURN_IF_ERROR(stage_copy((is_staged ? directory_ : image_.model_directory) / target, name));
+    }
+    return {};
+  }
+
+ private:
   // `name` is relative, like all names below.
-  Result<void> stage_directory(const fs::path& name) const {
+  Result<void> stage_directory(const fs::path& name) {
     fs::create_directory(directory_ / name);
     std::vector<fs::directory_entry> entries(fs::directory_iterator(image_.model_directory / name),
                                              {});
@@ -55,7 +103,6 @@ class ModelFileStager {
     return {};
   }
 
- private:
   Result<void> stage_template(const fs::path& name) const {
     const fs::path source = image_.model_directory / name;
     const Result<std::string> text = read_file(source, kMaxTemplateSizeBytes);
@@ -70,7 +117,7 @@ class ModelFileStager {
     return mark_as_staged(target);
   }
 
-  Result<void> stage_entry(const fs::directory_entry& entry, const fs::path& name) const {
+  Result<void> stage_entry(const fs::directory_entry& entry, const fs::path& name) {
     const fs::path target = directory_ / name;
     std::error_code ignored_error;
     const fs::file_status source_status = entry.status(ignored_error);
@@ -79,13 +126,49 @@ class ModelFileStager {
       return is_merged ? stage_directory(name) : Result<void>();
     }
     if (fs::is_directory(source_status) && !entry.is_symlink()) return stage_directory(name);
-    if (!fs::is_regular_file(source_status) || !is_declared_as_written(name)) {
-      fs::create_symlink(get_visible_model_directory(image_) / name, target);
-      return {};
+    const bool needs_copy = fs::is_regular_file(source_status) && is_declared_as_written(name);
+    if (entry.is_symlink()) {
+      const fs::path link_target =
+          fs::canonical(entry).lexically_relative(fs::canonical(image_.model_directory));
+      if (needs_copy) {
+        declared_links_[name] = link_target;
+        return {};
+      }
+      if (!is_template(fs::directory_entry(image_.model_directory / link_target))) {
+        fs::create_symlink(("/" / link_target).lexically_relative("/" / name.parent_path()),
+                           target);
+        return {};
+      }
     }
-    fs::copy_file(entry, target);
+    if (needs_copy) return stage_copy(entry, name);
+    fs::create_symlink(get_visible_model_directory(image_) / name, target);
+    return {};
+  }
+
+  Result<void> stage_copy(const fs::path& source, const fs::path& name) const {
+    const Result<bool> is_omitted = is_log_of_successful_execution(source, name);
+    RETURN_IF_ERROR(is_omitted);
+    if (*is_omitted) return {};
+    const fs::path target = directory_ / name;
+    fs::copy_file(source, target);
     fs::permissions(target, fs::perms::owner_write, fs::perm_options::add);
     return mark_as_staged(target);
+  }
+
+  // A launch that appended to it would pass for successful. A program has that text too.
+  Result<bool> is_log_of_successful_execution(const fs::path& source,
+                                              const std::string& name) const {
+    if (plan_.success_text.empty() || find_matching_pattern(plan_.state_patterns, name) ||
+        !find_matching_pattern(plan_.log_patterns, name)) {
+      return false;
+    }
+    const restart::LaunchFile log{name, fs::canonical(source)};
+    const Result<void> outcome = restart::check_success_text({&log, 1}, plan_.success_text);
+    if (!outcome && outcome.error().code == ErrorCode::kModelFailure) return false;
+    RETURN_IF_ERROR(outcome);
+    const Result<std::string> prefix = restart::read_file_range(log, 0, 4);
+    RETURN_IF_ERROR(prefix);
+    return !prefix->starts_with("#!") && *prefix != "\177ELF";
   }
 
   bool is_declared_as_written(const std::string& name) const {
@@ -98,34 +181,47 @@ class ModelFileStager {
   const ModelImage& image_;
   const LaunchPlan& plan_;
   const TemplateVariables& variables_;
+  std::map<fs::path, fs::path> declared_links_;  // The target of each link that a pattern matches.
 };
 
 }  // namespace
 
-Result<void> create_work_directory(const fs::path& directory, const ModelImage& image,
-                                   const LaunchPlan& plan, const TemplateVariables& variables,
-                                   const BlobFile* start_state, const StateNames& state_names) try {
+Result<StagedFiles> create_work_directory(const fs::path& directory, const ModelImage& image,
+                                          const LaunchPlan& plan,
+                                          const TemplateVariables& variables,
+                                          const BlobFile* start_state,
+                                          const StateNames& state_names) try {
+  StagedFiles files;
   if (start_state != nullptr) {
     const Result<std::vector<fs::path>> paths = unpack_archive(
         *start_state, directory, std::bind_front(&StateNames::get_read_name, &state_names));
     RETURN_IF_ERROR(paths);
-    for (const fs::path& path : *paths) RETURN_IF_ERROR(mark_as_staged(path));
+    for (const fs::path& path : *paths) {
+      RETURN_IF_ERROR(mark_as_staged(path));
+      files.state_names.push_back(path.lexically_relative(directory));
+    }
   }
-  return ModelFileStager(directory, image, plan, variables).stage_directory("");
+  RETURN_IF_ERROR(ModelFileStager(directory, image, plan, variables).stage_files());
+  files.statuses = list_regular_files(directory);
+  RETURN_IF_ERROR(wait_for_new_change_time(directory));
+  return files;
 } catch (const fs::filesystem_error& error) {
   return convert_error(error);
 }
 
-Result<std::vector<std::string>> list_written_files(const fs::path& directory) try {
-  std::vector<std::string> names;
-  for (const fs::path& path : fs::recursive_directory_iterator(directory)) {
-    struct stat status{};
-    if (lstat(path.c_str(), &status) != 0) return make_errno_error("stat", path);
-    if (S_ISREG(status.st_mode) && status.st_mtime != kStagedFileTimeS)
-      names.push_back(path.lexically_relative(directory));
+Result<std::map<std::string, FileChange>> list_file_changes(const fs::path& directory,
+                                                            const StagedFiles& staged_files) try {
+  std::map<std::string, FileChange> changes;
+  for (const auto& [name, status] : list_regular_files(directory)) {
+    const auto staged = staged_files.statuses.find(name);
+    const bool is_staged = staged != staged_files.statuses.end() &&
+                           staged->second.st_ino == status.st_ino &&
+                           get_change_time(staged->second) == get_change_time(status);
+    changes[name] = status.st_mtime != kStagedFileTimeS ? FileChange::kModified
+                    : is_staged                         ? FileChange::kNone
+                                                        : FileChange::kCopied;
   }
-  std::ranges::sort(names);
-  return names;
+  return changes;
 } catch (const fs::filesystem_error& error) {
   return convert_error(error);
 }

@@ -1,7 +1,10 @@
 // The directory in which one launch runs.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -11,16 +14,31 @@
 
 namespace parareal {
 
+// The names are relative to the work directory.
+struct StagedFiles {
+  std::map<std::string, struct stat> statuses;  // Of each regular file, before the launch.
+  std::vector<std::string> state_names;         // The `read` names of the start state.
+};
+
+enum class FileChange {
+  kNone,
+  kCopied,    // It is new or changed, but has a staged file's time, as after `cp -p` or `mv`.
+  kModified,  // The launch has produced its content.
+};
+
 // Creates `directory` with the files of `start_state`, the rendered *.template files, and the other
 // files of the model, in that order of precedence. Those that a pattern of `plan` matches are
-// copies, and the rest are links to read-only files. Without `start_state`, there are no such
-// files.
-Result<void> create_work_directory(const std::filesystem::path& directory, const ModelImage& image,
-                                   const LaunchPlan& plan, const TemplateVariables& variables,
-                                   const BlobFile* start_state, const StateNames& state_names);
+// copies, and the rest are links to read-only files. The model's own links resolve in `directory`.
+// Without `start_state`, there are no such files.
+Result<StagedFiles> create_work_directory(const std::filesystem::path& directory,
+                                          const ModelImage& image, const LaunchPlan& plan,
+                                          const TemplateVariables& variables,
+                                          const BlobFile* start_state,
+                                          const StateNames& state_names);
 
-// Returns the sorted relative paths of the regular files that have been created or written since.
-// Follows no link. Requires that every process of the launch has ended.
-Result<std::vector<std::string>> list_written_files(const std::filesystem::path& directory);
+// Returns an entry for the relative path of each regular file. Follows no link. Requires that every
+// process of the launch has ended.
+Result<std::map<std::string, FileChange>> list_file_changes(const std::filesystem::path& directory,
+                                                            const StagedFiles& staged_files);
 
 }  // namespace parareal

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "command/inspection_process.h"
 #include "common/version.h"
 #include "daemon/daemon.h"
 #include "daemon/join.h"
@@ -135,6 +136,7 @@ DaemonExitCode run_from_options(const JoinOptions& options) {
 int run_command(int argument_count, char** arguments) {
   if (argument_count == 4 && std::string_view(arguments[1]) == kWorkerFlag)
     return serve_worker_requests(arguments[2], arguments[3]);
+  if (argument_count == 2 && arguments[1] == kInspectionFlag) return serve_inspection_request();
 
   CLI::App app(kDescription, "parareald");
   app.set_version_flag("--version", fmt::format("parareald {}", kReleaseVersion));

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/statvfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/steady_time.h"
@@ -21,6 +23,40 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMonitorPeriodMs = 1000;
+constexpr int kSpacePollPeriodMs = 5;
+// A file system refuses writes before its last block is used.
+constexpr uint64_t kMinFreeSizeBytes = uint64_t{8} << 20;
+constexpr uint64_t kMinFreeInodeCount = 8;
+constexpr size_t kProbeSizeBytes = size_t{64} << 10;
+
+// Many programs, such as those of gfortran, ignore a failed write and report success.
+Result<void> check_free_space(const fs::path& directory) {
+  struct statvfs status{};
+  if (statvfs(directory.c_str(), &status) != 0) return make_errno_error("stat", directory);
+  const uint64_t free_size_bytes = status.f_bavail * status.f_frsize;
+  if (free_size_bytes >= std::min(kMinFreeSizeBytes, status.f_blocks * status.f_frsize / 100) &&
+      (status.f_files == 0 || status.f_favail >= kMinFreeInodeCount)) {
+    return {};
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the file system of TMPDIR={} was full, with {} free bytes and {} free inodes, "
+                    "so the command's files may be incomplete",
+                    directory.parent_path().string(), free_size_bytes, status.f_favail);
+}
+
+// statvfs does not show a user's quota.
+Result<void> check_quota(const fs::path& directory) {
+  const fs::path path = add_temporary_suffix(directory / "probe");
+  const Result<void> outcome = write_new_file(path, std::vector<std::byte>(kProbeSizeBytes));
+  unlink(path.c_str());
+  return outcome;
+}
+
+// Its cause may be a passing limit of this host, so it is no refusal of the job.
+Result<void> check_host(const ModelImage& image) {
+  const Result<void> outcome = check_isolation(image.isolation);
+  return outcome ? outcome : Error{ErrorCode::kResourceExhausted, outcome.error().message};
+}
 
 bool has_exited(const ChildProcess& child) {
   siginfo_t status{};
@@ -37,7 +73,7 @@ Result<void> copy_output(const ChildProcess& child, const fs::path& output_path,
   std::array<std::byte, kOutputChunkSizeBytes> buffer;
   for (double monitor_time_s = get_steady_time_s();;) {
     if (pollfd request{child.output_pipe.get(), POLLIN, 0};
-        poll(&request, 1, kMonitorPeriodMs) > 0) {
+        poll(&request, 1, kSpacePollPeriodMs) > 0) {
       const ssize_t size_bytes = TEMP_FAILURE_RETRY(read(request.fd, buffer.data(), buffer.size()));
       if (size_bytes <= 0) return {};
       const std::span bytes = std::span(buffer).first(size_bytes);
@@ -46,6 +82,7 @@ Result<void> copy_output(const ChildProcess& child, const fs::path& output_path,
     } else if (has_exited(child) && poll(&request, 1, 0) == 0) {
       return {};
     }
+    RETURN_IF_ERROR(check_free_space(output_path.parent_path()));
     if (get_steady_time_s() < monitor_time_s + 1e-3 * kMonitorPeriodMs) continue;
     monitor_time_s = get_steady_time_s();
     RETURN_IF_ERROR(monitor(child.process_id));
@@ -67,14 +104,17 @@ Result<void> run_host(const ModelImage& image, const ModelCommand& command,
   descriptors[kExecutableDescriptor - kSocketDescriptor] = files[2]->get();
   const Result<ChildProcess> child =
       start_child_process(*host_command, scratch_directory, descriptors);
-  if (!child) RETURN_IF_ERROR(check_isolation(image.isolation));
+  if (!child) RETURN_IF_ERROR(check_host(image));
   RETURN_IF_ERROR(child);
 
   Result<void> outcome = copy_output(*child, output_path, monitor);
   if (!outcome) shutdown(lifetime_socket.get(), SHUT_RDWR);
   const int wait_status = wait_for_exit(*child);
-  if (!outcome || wait_status == 0) return outcome;
-  RETURN_IF_ERROR(check_isolation(image.isolation));
+  RETURN_IF_ERROR(outcome);
+  RETURN_IF_ERROR(check_free_space(output_path.parent_path()));
+  RETURN_IF_ERROR(check_quota(output_path.parent_path()));
+  if (wait_status == 0) return {};
+  RETURN_IF_ERROR(check_host(image));
   return make_error(ErrorCode::kModelFailure, "the command {}",
                     describe_exit(wait_status, image.isolation == pb::ISOLATION_NAMESPACE));
 }

@@ -147,6 +147,15 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
   return HostCommand{arguments, {}};
 }
 
+HostCommand isolate_command(const HostCommand& command, const Arguments& mount_arguments) {
+  Arguments arguments = list_sandbox_arguments();
+  append_arguments(arguments, list_kernel_mounts());
+  append_arguments(arguments, mount_arguments);
+  append_arguments(arguments, {"--remount-ro", "/", "--die-with-parent", "--"});
+  append_arguments(arguments, command.arguments);
+  return {arguments, command.environment};
+}
+
 }  // namespace host
 
 std::filesystem::path get_visible_model_directory(const ModelImage& image) {

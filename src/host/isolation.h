@@ -51,5 +51,10 @@ Result<HostCommand> make_host_command(const ModelImage& image,
                                       const std::filesystem::path& scratch_directory,
                                       const ModelCommand* model_command = nullptr);
 
+// Runs one of the service's own programs in a sandbox that has only `mount_arguments` of
+// bubblewrap, and ends with the calling thread.
+HostCommand isolate_command(const HostCommand& command,
+                            const std::vector<std::string>& mount_arguments);
+
 }  // namespace host
 }  // namespace parareal

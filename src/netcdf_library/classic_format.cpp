@@ -15,6 +15,7 @@ struct StoredVariable {
   uint64_t size_bytes;  // Of one record, if it has records.
   std::optional<uint64_t> record_count = {};
   uint64_t offset = 0;
+  uint64_t header_end_offset = 0;
 };
 
 // Follows the grammar of the NetCDF "File Format Specifications".
@@ -56,10 +57,14 @@ struct ClassicLayout {
     return size_bytes;
   }
 
+  uint64_t compute_variable_list_offset() const {
+    return kTagBytes + count_bytes + compute_dimension_list_size() +
+           compute_attribute_list_size(NC_GLOBAL) + get_list_header_size();
+  }
+
   // The library does not report the offsets of the values, which depend on optional padding.
   std::vector<StoredVariable> read_variables(std::istream& file) const {
-    uint64_t offset = kTagBytes + count_bytes + compute_dimension_list_size() +
-                      compute_attribute_list_size(NC_GLOBAL) + get_list_header_size();
+    uint64_t offset = compute_variable_list_offset();
     int record_dimension_id = -1;
     nc_inq_unlimdim(file_id, &record_dimension_id);
     std::vector<StoredVariable> variables;
@@ -88,6 +93,7 @@ struct ClassicLayout {
       }
       offset += offset_bytes;
       variable.offset = std::max(variable.offset, offset);  // The header may be truncated too.
+      variable.header_end_offset = offset;
       variables.push_back(variable);
     }
     return variables;
@@ -119,8 +125,9 @@ uint64_t compute_minimum_classic_size_bytes(int file_id, const std::filesystem::
     record_bytes +=
         has_padding ? ClassicLayout::pad_to_word(variable.size_bytes) : variable.size_bytes;
   }
-  uint64_t end_offset = 0;
+  uint64_t end_offset = layout.compute_variable_list_offset();
   for (const StoredVariable& variable : variables) {
+    end_offset = std::max(end_offset, variable.header_end_offset);
     if (variable.record_count == 0) continue;
     end_offset = std::max(end_offset, variable.offset + variable.size_bytes +
                                           (variable.record_count.value_or(1) - 1) * record_bytes);

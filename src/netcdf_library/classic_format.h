@@ -6,9 +6,9 @@
 
 namespace parareal::netcdf {
 
-// Returns the offset at which the last value of the open file at `path` ends, or 0 for another
-// format. The library returns zeros, not an error, for values past the end of a truncated classic
-// file, so a reader must compare this with the file's size.
+// Returns the offset at which the header and the values of the open file at `path` end, or 0 for
+// another format. The library returns zeros, not an error, for values past the end of a truncated
+// classic file, so a reader must compare this with the file's size.
 uint64_t compute_minimum_classic_size_bytes(int file_id, const std::filesystem::path& path);
 
 }  // namespace parareal::netcdf

@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "netcdf_library/lazy_library.h"
 #include "restart/chunk_copy.h"
+#include "restart/hdf5_file.h"
 #include "restart/netcdf_file.h"
 
 namespace parareal::restart {
@@ -46,10 +47,28 @@ class FileCopier {
         chunked_names.push_back(variable.name);
     }
     RETURN_IF_ERROR(create_file(path, chunked_names));
-    if (chunked_names.empty() || copy_stored_chunks(file_.path, path, chunked_names)) return {};
+    if (chunked_names.empty()) return {};
+    errno = 0;
+    const ChunkCopyStatus status = copy_stored_chunks(file_.path, path, chunked_names);
+    if (status != ChunkCopyStatus::kIncompatible)
+      return check_status(status == ChunkCopyStatus::kCopied ? NC_NOERR : NC_EHDFERR);
     std::error_code error;
     std::filesystem::remove(path, error);
     return create_file(path, {});
+  }
+
+  // NetCDF hides some objects, such as an attribute with a name that it reserves.
+  Result<bool> is_copy_complete(const std::filesystem::path& path) const {
+    if (!is_hdf5()) return true;
+    const Result<std::optional<Hdf5Objects>> objects = list_netcdf_objects(file_);
+    RETURN_IF_ERROR(objects);
+    const Result<std::optional<Hdf5Objects>> copies = list_netcdf_objects({file_.name, path});
+    RETURN_IF_ERROR(copies);
+    return *objects && *copies && std::ranges::all_of(**objects, [&](const std::string& name) {
+      const size_t offset = name.rfind(':');
+      return (*copies)->contains(name) ||
+             (offset != std::string::npos && is_volatile(name.substr(offset + 1)));
+    });
   }
 
  private:
@@ -220,11 +239,14 @@ Result<void> canonicalize_file(const LaunchFile& file,
   std::error_code error;
   const std::filesystem::path copy_path =
       add_temporary_suffix(std::filesystem::canonical(file.path, error));
-  Result<void> status = copier.write_copy(copy_path);
-  if (status && std::rename(copy_path.c_str(), file.path.c_str()) != 0) {
-    status = make_errno_error("replace", file.path);
-  }
-  if (!status) std::filesystem::remove(copy_path, error);
+  const Result<void> status = [&]() -> Result<void> {
+    RETURN_IF_ERROR(copier.write_copy(copy_path));
+    const Result<bool> is_complete = copier.is_copy_complete(copy_path);
+    RETURN_IF_ERROR(is_complete);
+    if (!*is_complete || std::rename(copy_path.c_str(), file.path.c_str()) == 0) return {};
+    return make_errno_error("replace", file.path);
+  }();
+  std::filesystem::remove(copy_path, error);
   return status;
 }
 

@@ -1,7 +1,9 @@
 #include "restart/canonical_file.h"
 
 #include <hdf5.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <numeric>
 
 #include "common/test_directory.h"
@@ -133,6 +135,61 @@ TEST_F(CanonicalFileTest, DoesNotReadTheFilesThatAnHdf5FileNames) {
   H5Fclose(root);
   const std::string bytes = read_content(file);
   EXPECT_TRUE(read_canonical_content(file) == bytes);
+}
+
+void add_attribute(hid_t root, const char* owner, const char* name, hid_t type, int rank) {
+  const hsize_t shape[] = {2, 2};
+  const hid_t space = H5Screate_simple(rank, shape, nullptr);
+  EXPECT_GE(H5Aclose(H5Acreate_by_name(root, owner, name, type, space, H5P_DEFAULT, H5P_DEFAULT,
+                                       H5P_DEFAULT)),
+            0);
+  H5Sclose(space);
+}
+
+void add_scalar_dataset(hid_t root, hid_t type) {
+  const hid_t space = H5Screate(H5S_SCALAR);
+  EXPECT_GE(H5Dclose(H5Dcreate2(root, "extra", type, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT)),
+            0);
+  H5Sclose(space);
+}
+
+TEST_F(CanonicalFileTest, LeavesAFileUnchangedWhoseCopyWouldLackAnObject) {
+  const std::function<void(hid_t)> additions[] = {
+      [](hid_t root) {
+        const hid_t type = H5Tcreate(H5T_COMPOUND, 16);
+        H5Tinsert(type, "r", 0, H5T_NATIVE_DOUBLE);
+        H5Tinsert(type, "i", 8, H5T_NATIVE_DOUBLE);
+        add_scalar_dataset(root, type);
+        H5Tclose(type);
+      },
+      [](hid_t root) { add_scalar_dataset(root, H5T_NATIVE_LDOUBLE); },
+      [](hid_t root) { add_attribute(root, ".", "matrix", H5T_NATIVE_INT, 2); },
+      [](hid_t root) { add_attribute(root, "temperature", "NAME", H5T_NATIVE_INT, 1); },
+      [](hid_t root) { H5Lcreate_hard(root, "/", root, "cycle", H5P_DEFAULT, H5P_DEFAULT); },
+  };
+  for (const std::function<void(hid_t)>& add_object : additions) {
+    const LaunchFile file = write_series_file(
+        get_path("a"), {{1}, {2}, 0, {{"history", "Friday"}}, std::nullopt, NC_NETCDF4});
+    const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT);
+    add_object(root);
+    H5Fclose(root);
+    const std::string bytes = read_content(file);
+    EXPECT_TRUE(read_canonical_content(file) == bytes) << &add_object - additions;
+  }
+}
+
+TEST_F(CanonicalFileTest, ReportsAFailedWriteInsteadOfChoosingAnotherLayout) {
+  const LaunchFile file = write_grouped_file(get_path("a"), "9:59");
+  const auto copy_with_one_failed_write = [&] {
+    static rlimit original_limit;
+    getrlimit(RLIMIT_FSIZE, &original_limit);
+    const rlimit limit{file_size(file.path) / 2, original_limit.rlim_max};
+    std::signal(SIGXFSZ, [](int) { setrlimit(RLIMIT_FSIZE, &original_limit); });
+    setrlimit(RLIMIT_FSIZE, &limit);
+    std::_Exit(canonicalize_file(file, {}) ? 0 : 1);
+  };
+  // HDF5 does not recover from it.
+  EXPECT_EXIT(copy_with_one_failed_write(), testing::ExitedWithCode(1), "");
 }
 
 }  // namespace

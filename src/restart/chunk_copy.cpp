@@ -4,30 +4,17 @@
 #include <array>
 #include <vector>
 
-#include "netcdf_library/lazy_library.h"
+#include "restart/hdf5_file.h"
 
 namespace parareal::restart {
 namespace {
-
-// An invalid ID makes each later call fail.
-class Handle {
- public:
-  explicit Handle(hid_t id) : id_(id) {}
-  Handle(const Handle&) = delete;
-  ~Handle() { H5Idec_ref(id_); }
-
-  hid_t get() const { return id_; }
-
- private:
-  const hid_t id_;
-};
 
 using Shape = std::array<hsize_t, H5S_MAX_RANK>;
 
 // What a reader needs to decode a stored chunk, besides the type.
 struct ChunkFormat {
-  explicit ChunkFormat(const Handle& dataset) {
-    const Handle properties(H5Dget_create_plist(dataset.get()));
+  explicit ChunkFormat(const Hdf5Handle& dataset) {
+    const Hdf5Handle properties(H5Dget_create_plist(dataset.get()));
     rank = H5Pget_chunk(properties.get(), H5S_MAX_RANK, shape.data());
     for (int index = 0; index < H5Pget_nfilters(properties.get()); ++index) {
       std::vector<unsigned>& filter = filters.emplace_back(256);
@@ -46,21 +33,26 @@ struct ChunkFormat {
 };
 
 // NetCDF renames the dataset of a variable that has a dimension's name but is not its coordinate.
-hid_t open_variable(const Handle& file, const std::string& name) {
+hid_t open_variable(const Hdf5Handle& file, const std::string& name) {
   const std::string renamed = std::string(name).insert(name.rfind('/') + 1, "_nc4_non_coord_");
   const hid_t id = H5Dopen2(file.get(), renamed.c_str(), H5P_DEFAULT);
   return id >= 0 ? id : H5Dopen2(file.get(), name.c_str(), H5P_DEFAULT);
 }
 
-bool copy_dataset(const Handle& source, const Handle& target) {
+// Returns a negative value after a failure, as HDF5 does.
+htri_t has_equal_chunk_format(const Hdf5Handle& source, const Hdf5Handle& target) {
+  if (source.get() < 0 || target.get() < 0) return -1;
+  if (const ChunkFormat format(source); format.rank < 1 || format != ChunkFormat(target)) return 0;
+  return H5Tequal(Hdf5Handle(H5Dget_type(source.get())).get(),
+                  Hdf5Handle(H5Dget_type(target.get())).get());
+}
+
+bool copy_dataset(const Hdf5Handle& source, const Hdf5Handle& target) {
   const ChunkFormat format(source);
-  const Handle space(H5Dget_space(source.get()));
+  const Hdf5Handle space(H5Dget_space(source.get()));
   Shape extent{};
   hsize_t remaining_count = 0;
-  if (format.rank < 1 || format != ChunkFormat(target) ||
-      H5Tequal(Handle(H5Dget_type(source.get())).get(), Handle(H5Dget_type(target.get())).get()) <=
-          0 ||
-      H5Sget_simple_extent_dims(space.get(), extent.data(), nullptr) < 0 ||
+  if (H5Sget_simple_extent_dims(space.get(), extent.data(), nullptr) < 0 ||
       H5Dset_extent(target.get(), extent.data()) < 0 ||
       H5Dget_num_chunks(source.get(), space.get(), &remaining_count) < 0) {
     return false;
@@ -88,18 +80,22 @@ bool copy_dataset(const Handle& source, const Handle& target) {
 
 }  // namespace
 
-bool copy_stored_chunks(const std::filesystem::path& source_path,
-                        const std::filesystem::path& target_path,
-                        std::span<const std::string> variable_names) {
-  const Handle source(H5Fopen(source_path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  const Handle target(H5Fopen(target_path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
-  return std::ranges::all_of(variable_names,
-                             [&](const std::string& name) {
-                               const Handle dataset(open_variable(target, name));
-                               return copy_dataset(Handle(open_variable(source, name)), dataset) &&
-                                      H5Dflush(dataset.get()) >= 0;
-                             }) &&
-         H5Fflush(target.get(), H5F_SCOPE_LOCAL) >= 0;
+ChunkCopyStatus copy_stored_chunks(const std::filesystem::path& source_path,
+                                   const std::filesystem::path& target_path,
+                                   std::span<const std::string> variable_names) {
+  const Hdf5Handle source(H5Fopen(source_path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  Hdf5Handle target(H5Fopen(target_path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+  for (const std::string& name : variable_names) {
+    const Hdf5Handle source_dataset(open_variable(source, name));
+    const Hdf5Handle dataset(open_variable(target, name));
+    const htri_t is_compatible = has_equal_chunk_format(source_dataset, dataset);
+    if (is_compatible == 0) return ChunkCopyStatus::kIncompatible;
+    if (is_compatible < 0 || !copy_dataset(source_dataset, dataset) || H5Dflush(dataset.get()) < 0)
+      return ChunkCopyStatus::kFailed;
+  }
+  return H5Fflush(target.get(), H5F_SCOPE_LOCAL) >= 0 && H5Fclose(target.release()) >= 0
+             ? ChunkCopyStatus::kCopied
+             : ChunkCopyStatus::kFailed;
 }
 
 }  // namespace parareal::restart

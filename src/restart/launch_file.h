@@ -1,22 +1,52 @@
 // The files that one launch of a command model has produced.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "common/result.h"
+
 namespace parareal::restart {
+
+// The last values of NetCDF variables, by name.
+using ExpectedValues = std::multimap<std::string, double>;
 
 struct LaunchFile {
   std::string name;            // Relative to the launch's directory. It appears in messages.
   std::filesystem::path path;  // A regular file, not a link, that no process writes any more.
   std::string type{};          // Such as ">f8", if the job declares one.
+
+  // Of an output.
   std::vector<std::string> patterns{};  // The unrendered entries of model.outputs that match.
+  std::string kind{};                   // As assign_output_kinds sets it.
+  int64_t start_step = 0;               // Of its launch.
+  std::string layout{};                 // Both are as in ContentSummary.
+  int64_t content_size = 0;
+
+  // Of a restart file.
+  ExpectedValues expected_values{};
+  bool is_carried = false;  // An earlier launch has written it.
 };
 
 struct LaunchFiles {
   std::vector<LaunchFile> state;
   std::vector<LaunchFile> outputs;
 };
+
+struct LaunchRequest {
+  int64_t start_step;
+  int64_t end_step;
+  // Its state is the start state, and must remain unchanged. Null for the run's own start state.
+  const LaunchFiles* previous;
+  std::filesystem::path directory;  // Exists and is empty. The result's files must be under it.
+  std::string time_zone;            // Unless it is empty or the job sets TZ, the value of TZ.
+};
+
+// Runs the model once, and returns files that a FileInspector has prepared.
+using LaunchFunction = std::function<Result<LaunchFiles>(const LaunchRequest&)>;
 
 }  // namespace parareal::restart

@@ -1,14 +1,14 @@
 #include "restart/netcdf_file.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
-#include <array>
+#include <cstring>
+#include <map>
 #include <numeric>
 
-#include "common/file.h"
 #include "netcdf_library/classic_format.h"
 #include "netcdf_library/lazy_library.h"
+#include "restart/binary_file.h"
+#include "restart/hdf5_file.h"
 
 namespace parareal::restart {
 namespace {
@@ -16,55 +16,41 @@ namespace {
 constexpr size_t kBlockValueCount = size_t{1} << 19;
 constexpr size_t kChunkCacheSizeBytes = size_t{64} << 10;
 
+constexpr std::string_view kClassicSignatures[] = {"CDF\x01", "CDF\x02", "CDF\x05"};
+
 enum class Format { kOther, kClassic, kHdf5 };
 
-Result<Format> identify_format(const std::filesystem::path& path) {
-  const Result<FileDescriptor> descriptor = open_file(path, O_RDONLY | O_NOFOLLOW);
-  RETURN_IF_ERROR(descriptor);
-  std::array<char, 8> bytes{};
-  if (!read_exactly(descriptor->get(), std::as_writable_bytes(std::span(bytes)))) {
-    if (errno == ENODATA) return Format::kOther;
-    return make_errno_error("read", path);
-  }
-  const std::string_view signature(bytes.data(), bytes.size());
-  if (signature == "\x89HDF\r\n\x1a\n") return Format::kHdf5;
-  for (const char* prefix : {"CDF\x01", "CDF\x02", "CDF\x05"}) {
-    if (signature.starts_with(prefix)) return Format::kClassic;
+Result<Format> identify_format(const LaunchFile& file) {
+  if (!file.type.empty()) return Format::kOther;
+  constexpr std::string_view kHdf5Signature = "\x89HDF\r\n\x1a\n";
+  const Result<std::string> bytes = read_file_range(file, 0, kHdf5Signature.size());
+  RETURN_IF_ERROR(bytes);
+  const bool is_classic = std::ranges::count(kClassicSignatures, bytes->substr(0, 4)) > 0;
+  if (bytes->size() == kHdf5Signature.size())
+    return is_classic                 ? Format::kClassic
+           : *bytes == kHdf5Signature ? Format::kHdf5
+                                      : Format::kOther;
+  const bool has_netcdf_name =
+      file.name.ends_with(".nc") || file.name.ends_with(".nc4") || file.name.ends_with(".cdf");
+  if (is_classic || bytes->starts_with(kHdf5Signature.substr(0, 4)) ||
+      (has_netcdf_name &&
+       (kHdf5Signature.starts_with(*bytes) || kClassicSignatures[0].starts_with(*bytes)))) {
+    return make_error(ErrorCode::kModelFailure,
+                      "{} is truncated: it has {} bytes; expected at least a NetCDF header",
+                      file.name, bytes->size());
   }
   return Format::kOther;
 }
 
-// Returns 1, which ends H5Lvisit, for a link or a dataset that can name another file.
-herr_t find_external_reference(hid_t group, const char* name, const H5L_info_t* link, void*) {
-  if (link->type != H5L_TYPE_HARD) return 1;
-  const hid_t object = H5Oopen(group, name, H5P_DEFAULT);
-  if (object < 0) return -1;
-  bool is_external = false;
-  if (H5Iget_type(object) == H5I_DATASET) {
-    const hid_t properties = H5Dget_create_plist(object);
-    is_external =
-        H5Pget_external_count(properties) != 0 || H5Pget_layout(properties) == H5D_VIRTUAL;
-    H5Pclose(properties);
+template <typename Value>
+std::vector<double> convert_values(std::string_view bytes) {
+  std::vector<double> values(bytes.size() / sizeof(Value));
+  for (size_t index = 0; index < values.size(); ++index) {
+    Value value{};
+    std::memcpy(&value, bytes.data() + index * sizeof(Value), sizeof(Value));
+    values[index] = static_cast<double>(value);
   }
-  H5Oclose(object);
-  return is_external ? 1 : 0;
-}
-
-// This process is outside the model's sandbox, so it must not read the files that an HDF5 file
-// names. NetCDF writes no such reference.
-Result<bool> has_external_references(const LaunchFile& file) {
-  const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
-  herr_t status = -1;
-  if (root >= 0) {
-    status = H5Lvisit(root, H5_INDEX_NAME, H5_ITER_NATIVE, find_external_reference, nullptr);
-    H5Fclose(root);
-  }
-  if (status < 0) {
-    return make_error(ErrorCode::kModelFailure,
-                      "{} is a truncated or damaged NetCDF-4 file; expected the model to close it",
-                      file.name);
-  }
-  return status > 0;
+  return values;
 }
 
 NetcdfVariable inquire_variable(int group_id, int variable_id, const std::string& prefix,
@@ -166,26 +152,36 @@ Result<std::string> NetcdfVariable::read_bytes(const Hyperslab& block) const {
   return bytes;
 }
 
+// The library's own conversion has a buffer that it does not initialize.
 Result<std::vector<double>> NetcdfVariable::read_numbers(const Hyperslab& block) const {
-  std::vector<double> values(block.count_values());
-  RETURN_IF_ERROR(check_read_status(
-      nc_get_vara_double(group_id, id, block.start.data(), block.count.data(), values.data()),
-      name));
-  return values;
+  static const std::map<int, std::vector<double> (*)(std::string_view)> kConverters = {
+      {NC_BYTE, convert_values<int8_t>},   {NC_UBYTE, convert_values<uint8_t>},
+      {NC_SHORT, convert_values<int16_t>}, {NC_USHORT, convert_values<uint16_t>},
+      {NC_INT, convert_values<int32_t>},   {NC_UINT, convert_values<uint32_t>},
+      {NC_INT64, convert_values<int64_t>}, {NC_UINT64, convert_values<uint64_t>},
+      {NC_FLOAT, convert_values<float>},   {NC_DOUBLE, convert_values<double>}};
+  const Result<std::string> bytes = read_bytes(block);
+  RETURN_IF_ERROR(bytes);
+  return kConverters.at(type)(*bytes);
+}
+
+Result<bool> needs_netcdf_library(const LaunchFile& file) {
+  const Result<Format> format = identify_format(file);
+  RETURN_IF_ERROR(format);
+  return *format != Format::kOther;
 }
 
 Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
   std::unique_ptr<NetcdfFile> netcdf;
-  if (!file.type.empty()) return netcdf;
-  const Result<Format> format = identify_format(file.path);
+  const Result<Format> format = identify_format(file);
   RETURN_IF_ERROR(format);
   if (*format == Format::kOther) return netcdf;
   RETURN_IF_ERROR(load_netcdf_library());
   const auto lock = lock_netcdf_library();
   if (*format == Format::kHdf5) {
-    const Result<bool> has_references = has_external_references(file);
-    RETURN_IF_ERROR(has_references);
-    if (*has_references) return netcdf;
+    const Result<std::optional<Hdf5Objects>> objects = list_netcdf_objects(file);
+    RETURN_IF_ERROR(objects);
+    if (!*objects) return netcdf;
   }
   // nc_open takes a name with "://" for a URL, and a canonical path has no empty component.
   std::error_code error;
@@ -203,14 +199,7 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
                       "{} is truncated: it has {} bytes; expected at least {}", file.name,
                       size_bytes, expected_size_bytes);
   }
-  int is_netcdf = 1;
-  // Version 4.9.0 computes _IsNetcdf4=0 for some of its own files.
-  if (*format == Format::kHdf5 &&
-      nc_inq_attlen(id, NC_GLOBAL, "_NCProperties", nullptr) != NC_NOERR) {
-    nc_get_att_int(id, NC_GLOBAL, "_IsNetcdf4", &is_netcdf);
-  }
   netcdf->add_group(id, "", {});
-  if (is_netcdf == 0 || netcdf->has_user_types_) netcdf.reset();
   return netcdf;
 }
 
@@ -219,7 +208,6 @@ NetcdfFile::~NetcdfFile() { nc_close(id_); }
 void NetcdfFile::add_group(int group_id, const std::string& prefix,
                            std::vector<int> unlimited_ids) {
   group_ids_.push_back(group_id);
-  has_user_types_ |= !list_ids(std::bind_front(nc_inq_typeids, group_id)).empty();
   std::ranges::copy(list_ids(std::bind_front(nc_inq_unlimdims, group_id)),
                     std::back_inserter(unlimited_ids));
   for (const int variable_id : list_ids(std::bind_front(nc_inq_varids, group_id))) {

@@ -51,6 +51,7 @@ struct NetcdfVariable {
                             const std::function<Result<void>(const Hyperslab&)>& visit) const;
   // In the machine's byte order. Each string ends with a zero byte.
   Result<std::string> read_bytes(const Hyperslab& block) const;
+  // Requires is_numeric.
   Result<std::vector<double>> read_numbers(const Hyperslab& block) const;
 
   int group_id;
@@ -63,11 +64,15 @@ struct NetcdfVariable {
   std::string first_dimension_name{};
 };
 
+// Whether NetcdfFile::open would pass the file to a library. Parses nothing itself.
+Result<bool> needs_netcdf_library(const LaunchFile& file);
+
 // Other threads wait for the library while it exists.
 class NetcdfFile {
  public:
-  // Returns null for another format. That includes any file with a declared type, HDF5 that
-  // NetCDF has not written, and NetCDF-4 with user-defined types.
+  // Returns null for another format. That includes any file with a declared type, and HDF5 for
+  // which list_netcdf_objects returns nothing. The library takes a backslash in the path for a
+  // slash.
   static Result<std::unique_ptr<NetcdfFile>> open(const LaunchFile& file);
   NetcdfFile(const NetcdfFile&) = delete;
   ~NetcdfFile();
@@ -86,7 +91,6 @@ class NetcdfFile {
   const int id_;
   std::vector<int> group_ids_;
   std::vector<NetcdfVariable> variables_;
-  bool has_user_types_ = false;
 };
 
 // `variable_id` may be NC_GLOBAL.

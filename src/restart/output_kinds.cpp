@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 #include <cstring>
 #include <map>
 #include <regex>
@@ -41,20 +42,32 @@ bool is_adjacent_to_letter(const std::string& name, const NameRange& number) {
   return (number.begin > 0 && is_letter(name[number.begin - 1])) || is_letter(name[number.end]);
 }
 
+std::string escape_text(std::string_view text) {
+  std::string expression;
+  for (const unsigned char character : text) expression += fmt::format("\\x{:02x}", character);
+  return expression;
+}
+
 // An unrendered entry of model.outputs.
 class OutputPattern {
  public:
-  explicit OutputPattern(const std::string& pattern) {
+  OutputPattern(const std::string& pattern, const PlaceholderRenderer& render_placeholder) {
     static const std::regex kToken(R"((\{\{.*?\}\})|(\*)|(\?|\[[!^]?\]?[^\]]*\])|\\?([\s\S]))");
     std::string expression;
-    for (std::sregex_iterator token(pattern.begin(), pattern.end(), kToken), end; token != end;
-         ++token) {
+    for (std::sregex_iterator
+             token(pattern.begin() + (pattern.starts_with("./") ? 2 : 0), pattern.end(), kToken),
+         end;
+         token != end; ++token) {
       if ((*token)[4].matched) {
-        expression += fmt::format("\\x{:02x}", static_cast<unsigned char>(*(*token)[4].first));
+        expression += escape_text((*token)[4].str());
         continue;
       }
-      expression += (*token)[3].matched ? "(.)" : "(.*?)";
-      is_placeholder_.push_back((*token)[1].matched);
+      const std::string text = (*token)[1].matched ? render_placeholder(token->str()) : "*";
+      const bool is_literal = text.find_first_of("*?[\\") == std::string::npos;
+      expression += is_literal            ? "(" + escape_text(text) + ")"
+                    : (*token)[3].matched ? "(.)"
+                                          : "(.*?)";
+      is_placeholder_.push_back(is_literal);
     }
     expression_.assign(expression);
   }
@@ -85,40 +98,52 @@ class OutputPattern {
   std::vector<bool> is_placeholder_;
 };
 
-class KindClassifier {
- public:
-  // Returns the file's name, with "*" for each number that one of its patterns declares as varying.
-  std::string make_kind_pattern(const LaunchFile& file) {
-    const std::vector<NameRange> numbers = list_numbers(file.name);
-    std::set<size_t> varying_offsets;
-    for (const std::string& text : file.patterns) {
-      const OutputPattern& pattern = patterns_.try_emplace(text, text).first->second;
-      varying_offsets.merge(pattern.list_varying_offsets(file.name, numbers));
-    }
-    std::string kind_pattern = file.name;
-    for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
-      if (varying_offsets.contains(number->begin))
-        kind_pattern.replace(number->begin, number->end - number->begin, 1, '*');
-    }
-    return kind_pattern;
-  }
-
-  uint32_t compute_kind(const LaunchFile& file) {
-    uint32_t kind = 0;
-    std::memcpy(&kind, compute_digest(make_kind_pattern(file)).data(), sizeof(kind));
-    return kind;
-  }
-
- private:
-  std::map<std::string, OutputPattern> patterns_;
-};
+uint32_t compute_kind_hash(const LaunchFile& file) {
+  uint32_t hash = 0;
+  std::memcpy(&hash, compute_digest(file.kind).data(), sizeof(hash));
+  return hash;
+}
 
 }  // namespace
 
+void assign_output_kinds(std::span<LaunchFile> outputs,
+                         const PlaceholderRenderer& render_placeholder) {
+  std::map<std::string, OutputPattern> patterns;
+  for (LaunchFile& file : outputs) {
+    const std::vector<NameRange> numbers = list_numbers(file.name);
+    std::set<size_t> varying_offsets;
+    for (const std::string& text : file.patterns) {
+      const OutputPattern& pattern =
+          patterns.try_emplace(text, text, render_placeholder).first->second;
+      varying_offsets.merge(pattern.list_varying_offsets(file.name, numbers));
+    }
+    file.kind = file.name;
+    for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+      if (varying_offsets.contains(number->begin))
+        file.kind.replace(number->begin, number->end - number->begin, 1, '*');
+    }
+  }
+}
+
+std::vector<int64_t> list_varying_integers(const LaunchFile& file) {
+  std::vector<int64_t> integers;
+  size_t removed_size = 0;
+  for (const NameRange& number : list_numbers(file.name)) {
+    const size_t offset = number.begin - removed_size;
+    if (offset >= file.kind.size() || file.kind[offset] != '*') continue;
+    removed_size += number.end - number.begin - 1;
+    const char* end = file.name.data() + number.end;
+    int64_t integer = 0;
+    const std::from_chars_result result =
+        std::from_chars(file.name.data() + number.begin, end, integer);
+    if (result.ec == std::errc() && result.ptr == end) integers.push_back(integer);
+  }
+  return integers;
+}
+
 Result<OutputKinds> list_output_kinds(std::span<const LaunchFile> outputs) {
-  KindClassifier classifier;
   std::set<uint32_t> kinds;
-  for (const LaunchFile& file : outputs) kinds.insert(classifier.compute_kind(file));
+  for (const LaunchFile& file : outputs) kinds.insert(compute_kind_hash(file));
   if (kinds.size() <= kMaxKindCount) return OutputKinds(kinds.begin(), kinds.end());
   return make_error(
       ErrorCode::kInvalidArgument,
@@ -130,15 +155,14 @@ Result<OutputKinds> list_output_kinds(std::span<const LaunchFile> outputs) {
 Result<void> check_output_kinds(std::span<const LaunchFile> outputs,
                                 const OutputKinds& checked_kinds) {
   if (checked_kinds.empty()) return {};
-  KindClassifier classifier;
   for (const LaunchFile& file : outputs) {
-    if (std::ranges::binary_search(checked_kinds, classifier.compute_kind(file))) continue;
+    if (std::ranges::binary_search(checked_kinds, compute_kind_hash(file))) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "the output {} is unlike those that the split check has compared, so "
                       "restarting may have changed it. Add \"{}\" to model.outputs, which extends "
                       "the check to that file. In that pattern, replace each number that is a time "
                       "or an index, but no averaging period, with its own \"*\"",
-                      file.name, classifier.make_kind_pattern(file));
+                      file.name, file.kind);
   }
   return {};
 }

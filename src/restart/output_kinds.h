@@ -12,6 +12,17 @@
 
 namespace parareal::restart {
 
+// Returns the text of a placeholder such as "{{end_step}}" in the files' launch.
+using PlaceholderRenderer = std::function<std::string(const std::string& placeholder)>;
+
+// Sets each file's kind to its name, with "*" for each number that one of its patterns declares as
+// varying. The functions below require that.
+void assign_output_kinds(std::span<LaunchFile> outputs,
+                         const PlaceholderRenderer& render_placeholder);
+
+// The varying numbers of its name, without dates.
+std::vector<int64_t> list_varying_integers(const LaunchFile& file);
+
 // Ascending hashes.
 using OutputKinds = std::vector<uint32_t>;
 

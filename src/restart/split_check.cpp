@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "common/file.h"
-#include "restart/file_comparison.h"
+#include "restart/restart_evidence.h"
 
 namespace parareal::restart {
 namespace {
@@ -15,11 +15,7 @@ namespace {
 // 24 hours ahead of UTC, so that a stamp of the local date differs too.
 constexpr const char* kOtherTimeZone = "AAA-24";
 
-bool is_identical(std::span<const LaunchFile> files, std::span<const LaunchFile> others) {
-  if (files.size() != others.size()) return false;
-  const Result<std::string> difference = compare_exactly(files, others);
-  return difference && difference->empty();
-}
+using Request = pb::InspectionRequest;
 
 // Launches of which each starts from its predecessor's state.
 struct LaunchChain {
@@ -38,8 +34,13 @@ struct LaunchChain {
     return fmt::format("{} restarts from step {} on", launches.size() - 1, steps[1]);
   }
 
+  const LaunchFiles* get_previous_launch(size_t index) const {
+    return index == 0 ? start : &launches[index - 1];
+  }
+
   std::vector<int64_t> steps;  // Its start, and the end of each launch.
   std::string time_zone;
+  const LaunchFiles* start = nullptr;  // As LaunchRequest::previous, for the first launch.
   std::deque<LaunchFiles> launches{};
   std::vector<LaunchFile> outputs{};
 };
@@ -49,14 +50,14 @@ struct LaunchChain {
 // that are so far apart.
 class SplitChecker {
  public:
-  SplitChecker(const SplitCheckOptions& options, const std::filesystem::path& scratch_directory,
-               const LaunchFunction& launch)
-      : options_(options),
-        boundaries_(options.boundary_steps),
+  explicit SplitChecker(const SplitCheckContext& context)
+      : options_(context.options),
+        boundaries_(options_.boundary_steps),
         divisor_(std::accumulate(boundaries_.begin(), boundaries_.end() - 1, int64_t{0},
                                  std::gcd<int64_t, int64_t>)),
-        scratch_directory_(scratch_directory),
-        launch_(launch) {}
+        scratch_directory_(context.scratch_directory),
+        launch_(context.launch),
+        inspector_(context.inspector) {}
 
   Result<SplitCheckResult> check_launches() {
     LaunchChain slices{{boundaries_[0]}, ""};
@@ -86,19 +87,61 @@ class SplitChecker {
     return make_result(slices, slices, *refusal);
   }
 
+  // A task has only its own start state and the run's, so this first repeats the earlier slices.
+  // Returns the refusal, or an empty string.
+  Result<std::string> compare_with_predecessor(int slice_index, int64_t end_step,
+                                               const LaunchFiles& files) {
+    std::optional<LaunchFiles> start;
+    for (int index = 0; index + 1 < slice_index; ++index) {
+      Result<LaunchFiles> earlier =
+          run_launch(boundaries_[index], boundaries_[index + 1], start ? &*start : nullptr, "");
+      RETURN_IF_ERROR(earlier);
+      remove_files(earlier->outputs);
+      if (start) remove_files(start->state);
+      start = *std::move(earlier);
+    }
+    LaunchChain slices{{boundaries_[slice_index - 1]}, "", start ? &*start : nullptr};
+    LaunchChain whole{slices.steps, kOtherTimeZone, slices.start};
+    RETURN_IF_ERROR(extend_chain(slices, boundaries_[slice_index]));
+    slices.append_launch(end_step, files);
+    wait_for_new_stamps();
+    RETURN_IF_ERROR(extend_chain(whole, end_step));
+    return find_difference(slices, whole.launches.front());
+  }
+
  private:
-  static Result<SplitCheckResult> make_result(const LaunchChain& slices, const LaunchChain& split,
-                                              const std::string& refusal) {
+  static void remove_files(std::span<const LaunchFile> files) {
+    std::error_code error;
+    for (const LaunchFile& file : files) remove(file.path, error);
+  }
+
+  Result<bool> is_identical(std::span<const LaunchFile> files,
+                            std::span<const LaunchFile> others) const {
+    if (files.size() != others.size()) return false;
+    const Result<std::string> difference = inspector_.compare_files(
+        Request::OPERATION_COMPARE_EXACTLY, scratch_directory_, files, others);
+    RETURN_IF_ERROR(difference);
+    return difference->empty();
+  }
+
+  Result<SplitCheckResult> make_result(const LaunchChain& slices, const LaunchChain& split,
+                                       const std::string& refusal) const {
     if (!refusal.empty()) return Error{ErrorCode::kInvalidArgument, refusal};
     const Result<OutputKinds> kinds = list_output_kinds(split.outputs);
     RETURN_IF_ERROR(kinds);
+    RestartEvidence evidence(options_.calendar);
+    for (size_t index = 1; index < split.launches.size(); ++index)
+      evidence.add_comparison(std::span(split.steps).subspan(1, index),
+                              split.launches[index].outputs);
+    const Result<std::string> bytes = evidence.serialize();
+    RETURN_IF_ERROR(bytes);
     return SplitCheckResult{
         slices.launches.front(),
         split.launches.size() == 1
             ? fmt::format("two launches of {} are equal", split.describe_steps())
             : fmt::format("{} give the same state and outputs with {} as in one launch",
                           split.describe_steps(), split.describe_restarts()),
-        *kinds};
+        {*kinds, *bytes}};
   }
 
   void wait_for_new_stamps() const { std::this_thread::sleep_for(options_.stamp_resolution); }
@@ -113,8 +156,8 @@ class SplitChecker {
 
   Result<void> extend_chain(LaunchChain& chain, int64_t end_step) {
     const Result<LaunchFiles> files =
-        run_launch(chain.steps.back(), end_step,
-                   chain.launches.empty() ? nullptr : &chain.launches.back(), chain.time_zone);
+        run_launch(chain.steps.back(), end_step, chain.get_previous_launch(chain.launches.size()),
+                   chain.time_zone);
     RETURN_IF_ERROR(files);
     chain.append_launch(end_step, *files);
     return {};
@@ -185,13 +228,31 @@ class SplitChecker {
       if (!refusal->empty()) return Error{ErrorCode::kInvalidArgument, *refusal};
       if (writes_outputs_after_two_restarts(parts, whole)) return {};
     }
-    if (spacing > 1) return {};
+    if (spacing > 1) return check_start_date(split);
     return make_error(
         ErrorCode::kInvalidArgument,
         "steps {} to {} are too few for the split check to test the restart at step {}. "
         "Set step_multiple, now 1, to a multiple of the steps in each averaging period "
         "at which the model restarts exactly, or increase steps",
         start_step, end_step, start_step);
+  }
+
+  // A step_multiple of whole months may stand for those, and not for its number of steps.
+  Result<void> check_start_date(const LaunchChain& split) const {
+    const auto starts_month = [this](int64_t step) {
+      return (options_.calendar.list_starting_periods(step) & StepCalendar::kMonth) != 0;
+    };
+    if (!starts_month(options_.step_multiple) || starts_month(boundaries_[0]) ||
+        !std::all_of(split.steps.begin() + 1, split.steps.end() - 1, starts_month)) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "steps {} to {} are too few for the split check to test the restart on {}, "
+        "which is inside a month although step_multiple={} ends on the first of one. "
+        "Continue from a step at which each averaging period ends, or for more slices",
+        boundaries_[0], split.steps.back(),
+        format_date(options_.calendar.compute_date(boundaries_[0])), options_.step_multiple);
   }
 
   // Continues until each output pattern has matched, since a mean over several slices is written
@@ -206,10 +267,9 @@ class SplitChecker {
     for (const int64_t end_step : end_steps) {
       const size_t count = slices.launches.size();
       if (count >= required_launch_count && find_unmatched_pattern(slices) == nullptr) break;
-      if (count > kMaxShortChainLength) {  // A long chain repeats only its last launch.
-        std::error_code error;
-        for (const LaunchFile& file : slices.launches[count - 2].state) remove(file.path, error);
-      }
+      // A long chain repeats only launches that were the first to write a series, and its last one.
+      if (count > kMaxShortChainLength && !writes_new_series(slices, count - 1))
+        remove_files(slices.launches[count - 2].state);
       RETURN_IF_ERROR(extend_chain(slices, end_step));
     }
     const std::string* pattern = find_unmatched_pattern(slices);
@@ -233,13 +293,14 @@ class SplitChecker {
 
   Result<void> check_repeated_launch(const LaunchChain& chain, size_t index) {
     wait_for_new_stamps();
-    const Result<LaunchFiles> files = run_launch(chain.steps[index], chain.steps[index + 1],
-                                                 index == 0 ? nullptr : &chain.launches[index - 1],
-                                                 chain.time_zone.empty() ? kOtherTimeZone : "");
+    const Result<LaunchFiles> files =
+        run_launch(chain.steps[index], chain.steps[index + 1], chain.get_previous_launch(index),
+                   chain.time_zone.empty() ? kOtherTimeZone : "");
     RETURN_IF_ERROR(files);
     for (const auto member : {&LaunchFiles::state, &LaunchFiles::outputs}) {
       const Result<std::string> difference =
-          compare_exactly((*files).*member, chain.launches[index].*member);
+          inspector_.compare_files(Request::OPERATION_COMPARE_EXACTLY, scratch_directory_,
+                                   (*files).*member, chain.launches[index].*member);
       RETURN_IF_ERROR(difference);
       if (difference->empty()) continue;
       return make_error(
@@ -253,25 +314,66 @@ class SplitChecker {
     return {};
   }
 
+  static std::set<uint64_t> list_series(std::span<const LaunchFile> outputs) {
+    std::set<uint64_t> keys;
+    for (const LaunchFile& file : outputs) keys.insert(compute_series_key(file));
+    return keys;
+  }
+
+  static bool writes_new_series(const LaunchChain& chain, size_t index) {
+    std::set<uint64_t> keys = list_series(chain.launches[index].outputs);
+    for (size_t earlier_index = 0; earlier_index < index && !keys.empty(); ++earlier_index) {
+      for (const uint64_t key : list_series(chain.launches[earlier_index].outputs)) keys.erase(key);
+    }
+    return !keys.empty();
+  }
+
+  // Each series must come out equal twice: in a repeated launch, or in `whole`.
+  Result<void> check_repeatability(const LaunchChain& split, const LaunchFiles& whole) {
+    const size_t chosen_index = choose_repeated_launch(split);
+    RETURN_IF_ERROR(check_repeated_launch(split, chosen_index));
+    std::set<uint64_t> covered_keys = list_series(split.launches[chosen_index].outputs);
+    for (size_t index = 0; index < split.launches.size(); ++index) {
+      std::vector<LaunchFile> files, reference_files;
+      std::set<std::string> names;
+      for (const LaunchFile& file : split.launches[index].outputs) {
+        if (covered_keys.contains(compute_series_key(file))) continue;
+        files.push_back(file);
+        names.insert(file.name);
+      }
+      std::ranges::copy_if(whole.outputs, std::back_inserter(reference_files),
+                           [&](const LaunchFile& file) { return names.contains(file.name); });
+      const Result<bool> is_repeated = is_identical(files, reference_files);
+      RETURN_IF_ERROR(is_repeated);
+      if (!*is_repeated) RETURN_IF_ERROR(check_repeated_launch(split, index));
+      covered_keys.merge(list_series(files));
+    }
+    return {};
+  }
+
   // Returns the refusal of a difference between `split` and `whole`, or an empty string. Fails if
   // the model is not repeatable, which would explain any difference.
   Result<std::string> find_difference(const LaunchChain& split, const LaunchFiles& whole) {
     const std::vector<LaunchFile>& state = split.launches.back().state;
-    if (is_identical(whole.state, state) && is_identical(whole.outputs, split.outputs)) {
-      return std::string();
-    }
-    RETURN_IF_ERROR(check_repeated_launch(split, choose_repeated_launch(split)));
+    Result<bool> is_equal = is_identical(whole.state, state);
+    if (is_equal && *is_equal) is_equal = is_identical(whole.outputs, split.outputs);
+    RETURN_IF_ERROR(is_equal);
+    if (*is_equal) return std::string();
+    RETURN_IF_ERROR(check_repeatability(split, whole));
     const auto describe_refusal = [&](const char* subject, const std::string& difference,
                                       const char* remedy) {
       return fmt::format(
           "restarting changes the model's {}: {} with {} differ from one launch: {}. Set "
-          "step_multiple, now {}, {}. Add a NetCDF variable that only describes the launch to "
+          "step_multiple, now {}, {}. Add a NetCDF variable or attribute that only describes the "
+          "launch to "
           "model.launch_dependent_variables",
           subject, split.describe_steps(), split.describe_restarts(), difference,
           options_.step_multiple, remedy);
     };
     const std::vector<std::string>& ignored_variables = options_.launch_dependent_variables;
-    Result<std::string> difference = compare_states(state, whole.state, ignored_variables);
+    Result<std::string> difference =
+        inspector_.compare_files(Request::OPERATION_COMPARE_STATES, scratch_directory_, state,
+                                 whole.state, ignored_variables);
     RETURN_IF_ERROR(difference);
     if (!difference->empty()) {
       return describe_refusal("state", *difference,
@@ -279,7 +381,8 @@ class SplitChecker {
                               "enable its exact restarts; and list all its restart files in "
                               "model.state");
     }
-    difference = compare_outputs(split.outputs, whole.outputs, ignored_variables);
+    difference = inspector_.compare_files(Request::OPERATION_COMPARE_OUTPUTS, scratch_directory_,
+                                          split.outputs, whole.outputs, ignored_variables);
     if (!difference || difference->empty()) return difference;
     return describe_refusal("outputs", *difference,
                             "to a multiple of the steps in each averaging period, or move a file "
@@ -293,17 +396,36 @@ class SplitChecker {
   const int64_t divisor_;  // Of the steps at which the slices start.
   const std::filesystem::path& scratch_directory_;
   const LaunchFunction& launch_;
+  const FileInspector& inspector_;
   int launch_count_ = 0;
 };
 
 }  // namespace
 
-Result<SplitCheckResult> check_split(const SplitCheckOptions& options,
-                                     const std::filesystem::path& scratch_directory,
-                                     const LaunchFunction& launch) {
-  CHECK(options.boundary_steps.size() >= 2, "boundary_steps has {} entries; expected at least 2",
-        options.boundary_steps.size());
-  return SplitChecker(options, scratch_directory, launch).check_launches();
+Result<SplitCheckResult> check_split(const SplitCheckContext& context) {
+  const size_t count = context.options.boundary_steps.size();
+  CHECK(count >= 2, "boundary_steps has {} entries; expected at least 2", count);
+  return SplitChecker(context).check_launches();
+}
+
+Result<std::string> check_later_slice(const SplitCheckContext& context, int slice_index,
+                                      int64_t end_step, const LaunchFiles& files,
+                                      const CheckedScope& scope) {
+  RETURN_IF_ERROR(check_output_kinds(files.outputs, scope.output_kinds));
+  RestartEvidence evidence(context.options.calendar);
+  RETURN_IF_ERROR(evidence.load(scope.evidence));
+  const int64_t start_step = context.options.boundary_steps[slice_index];
+  const std::string gap = evidence.add_slice(start_step, end_step, files.outputs);
+  if (gap.empty()) return evidence.serialize();
+  const Result<std::string> refusal =
+      SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
+  RETURN_IF_ERROR(refusal);
+  if (!refusal->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
+                      *refusal, gap);
+  }
+  evidence.add_comparison({&start_step, 1}, files.outputs);
+  return evidence.serialize();
 }
 
 }  // namespace parareal::restart

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "common/test_directory.h"
-#include "restart/canonical_file.h"
 #include "restart/testing/test_files.h"
 
 namespace parareal::restart {
@@ -39,7 +38,9 @@ class SplitCheckTest : public testing::Test {
         request.directory / fmt::format("means_{}", has_step_in_name_ ? request.start_step : 0);
     files.outputs = {is_netcdf_ ? write_series_file(path, means) : write_text_file(path, table)};
     files.outputs[0].patterns = {"means_*"};
-    RETURN_IF_ERROR(canonicalize_file(files.outputs[0], {}));
+    files.outputs[0].start_step = request.start_step;
+    assign_output_kinds(files.outputs, nullptr);
+    RETURN_IF_ERROR(inspector_.prepare_files(request.directory, {}, files));
     return files;
   }
 
@@ -48,8 +49,9 @@ class SplitCheckTest : public testing::Test {
     const TemporaryDirectory directory;
     options_.boundary_steps = boundary_steps;
     launched_steps_.clear();
-    const Result<SplitCheckResult> result = check_split(
-        options_, directory.get_path(), std::bind_front(&SplitCheckTest::run_model, this));
+    const Result<SplitCheckResult> result =
+        check_split({options_, directory.get_path(),
+                     std::bind_front(&SplitCheckTest::run_model, this), inspector_});
     if (result) {
       EXPECT_EQ(std::stod(read_content(result->first_slice.state[0])),
                 boundary_steps[1] - boundary_steps[0]);
@@ -57,6 +59,7 @@ class SplitCheckTest : public testing::Test {
     return get_error_message(result);
   }
 
+  const FileInspector inspector_{serve_inspection};
   SplitCheckOptions options_{.boundary_steps = {},
                              .output_patterns = {"means_*"},
                              .launch_dependent_variables = {"step_count"},
@@ -129,12 +132,13 @@ TEST_F(SplitCheckTest, AcceptsAContinuationOfOneSliceWithExactRestartsOrADeclare
   EXPECT_THAT(check_boundaries({6, 12}), HasSubstr("Set step_multiple, now 2"));
 }
 
+// `texts` are those of the pattern's placeholder in the two launches.
 bool is_same_kind(const std::string& pattern, const std::string& name,
-                  const std::string& later_name) {
-  const Result<OutputKinds> kinds =
-      list_output_kinds(std::vector<LaunchFile>{{name, {}, {}, {pattern}}});
-  return static_cast<bool>(
-      check_output_kinds(std::vector<LaunchFile>{{later_name, {}, {}, {pattern}}}, *kinds));
+                  const std::string& later_name, const std::array<std::string, 2>& texts = {}) {
+  std::array<LaunchFile, 2> files{{{name, {}, {}, {pattern}}, {later_name, {}, {}, {pattern}}}};
+  for (const int index : {0, 1})
+    assign_output_kinds({&files[index], 1}, [&](const std::string&) { return texts[index]; });
+  return static_cast<bool>(check_output_kinds({&files[1], 1}, *list_output_kinds({&files[0], 1})));
 }
 
 TEST(OutputKindsTest, AcceptsADifferenceInDeclaredNumbers) {
@@ -148,7 +152,8 @@ TEST(OutputKindsTest, AcceptsADifferenceInDeclaredNumbers) {
                            "ORCA1_5d_20010201_20010228_grid_T.nc"));
   EXPECT_TRUE(is_same_kind("out*.nc", "out9.nc", "out10.nc"));
   EXPECT_TRUE(is_same_kind("out[0-9]?.nc", "out09.nc", "out10.nc"));
-  EXPECT_TRUE(is_same_kind("y{{end_date:%Ym%m}}.nc", "y2001m12.nc", "y2002m01.nc"));
+  EXPECT_TRUE(
+      is_same_kind("y{{end_date:%Ym%m}}.nc", "y2001m12.nc", "y2002m01.nc", {"2001m12", "2002m01"}));
 }
 
 TEST(OutputKindsTest, RefusesADifferenceInOtherNumbers) {
@@ -157,6 +162,8 @@ TEST(OutputKindsTest, RefusesADifferenceInOtherNumbers) {
   EXPECT_FALSE(is_same_kind("mean*", "mean2d.txt", "mean8d.txt"));
   EXPECT_FALSE(is_same_kind("mean*_*", "mean2d_2.txt", "mean8d_8.txt"));
   EXPECT_FALSE(is_same_kind("mean_*.txt", "mean_2_1.txt", "mean_8_1.txt"));
+  EXPECT_FALSE(
+      is_same_kind("*_{{end_step}}.txt", "mean_10d_10.txt", "mean_40d_40.txt", {"10", "40"}));
 }
 
 TEST_F(SplitCheckTest, ContinuesUntilAMeanOverSeveralSlicesIsWritten) {

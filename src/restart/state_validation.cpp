@@ -83,8 +83,7 @@ Result<void> check_last_value(const LaunchFile& file, const NetcdfVariable* vari
 
 }  // namespace
 
-Result<void> validate_state_file(const LaunchFile& file,
-                                 const std::map<std::string, double>& expected_values) {
+Result<void> validate_state_file(const LaunchFile& file, const ExpectedValues& expected_values) {
   const Result<std::unique_ptr<NetcdfFile>> netcdf = NetcdfFile::open(file);
   RETURN_IF_ERROR(netcdf);
   if (*netcdf == nullptr) {

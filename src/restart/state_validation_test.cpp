@@ -13,7 +13,7 @@ using testing::HasSubstr;
 class StateValidationTest : public testing::Test {
  protected:
   std::string validate_series(const SeriesContent& content,
-                              const std::map<std::string, double>& expected_values = {}) {
+                              const ExpectedValues& expected_values = {}) {
     return get_error_message(
         validate_state_file(write_series_file(path_, content), expected_values));
   }
@@ -65,6 +65,37 @@ TEST_F(StateValidationTest, RejectsTruncatedNetcdf) {
     resize_file(path_, file_size(path_) - 1);
     EXPECT_THAT(get_error_message(validate_state_file(file, {})), HasSubstr("truncated"));
   }
+}
+
+TEST_F(StateValidationTest, RejectsNetcdfThatEndsAtAnyOffset) {
+  for (const int mode : {0, NC_64BIT_OFFSET, NC_CDF5}) {
+    LaunchFile file = write_series_file(path_, {.attributes = {{"title", "text"}}, .mode = mode});
+    file.name = "restart.nc";
+    for (uintmax_t size_bytes = file_size(path_); size_bytes-- > 0;) {
+      resize_file(path_, size_bytes);
+      EXPECT_FALSE(validate_state_file(file, {})) << size_bytes;
+    }
+  }
+}
+
+TEST_F(StateValidationTest, AcceptsAVariableThatIsShorterThanItsTwoUnlimitedDimensions) {
+  int file_id = 0;
+  int dimension_ids[2] = {};
+  int ids[2] = {};
+  require_success(nc_create(path_.c_str(), NC_NETCDF4, &file_id));
+  require_success(nc_def_dim(file_id, "time", NC_UNLIMITED, &dimension_ids[0]));
+  require_success(nc_def_dim(file_id, "station", NC_UNLIMITED, &dimension_ids[1]));
+  require_success(nc_def_var(file_id, "masked", NC_FLOAT, 2, dimension_ids, &ids[0]));
+  require_success(nc_def_var(file_id, "short", NC_FLOAT, 2, dimension_ids, &ids[1]));
+  const std::vector<float> missing_values(64, NAN);
+  const std::vector<float> values(32, 1);
+  require_success(nc_def_var_fill(file_id, ids[0], 0, missing_values.data()));
+  const size_t start[] = {0, 0};
+  const size_t counts[][2] = {{8, 8}, {8, 4}};
+  require_success(nc_put_vara_float(file_id, ids[0], start, counts[0], missing_values.data()));
+  require_success(nc_put_vara_float(file_id, ids[1], start, counts[1], values.data()));
+  require_success(nc_close(file_id));
+  EXPECT_EQ(get_error_message(validate_state_file({"restart", path_}, {})), "");
 }
 
 TEST_F(StateValidationTest, ReadsBinaryFilesInTheirDeclaredType) {

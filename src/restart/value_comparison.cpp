@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
+#include <ranges>
 
 #include "netcdf_library/lazy_library.h"
 #include "restart/binary_file.h"
 
 namespace parareal::restart {
 namespace {
+
+constexpr std::string_view kEncodingAttributes[] = {
+    "_FillValue", "_Unsigned", "add_offset", "calendar", "missing_value", "scale_factor", "units"};
 
 class DifferenceSummary {
  public:
@@ -34,7 +37,7 @@ int64_t get_size_bytes(const LaunchFile& file) {
   return static_cast<int64_t>(std::filesystem::file_size(file.path, error));
 }
 
-std::string read_attribute_bytes(int group_id, int variable_id, const char* name) {
+AttributeValue read_attribute(int group_id, int variable_id, const char* name) {
   nc_type type = NC_NAT;
   size_t length = 0;
   nc_inq_att(group_id, variable_id, name, &type, &length);
@@ -50,15 +53,19 @@ std::string read_attribute_bytes(int group_id, int variable_id, const char* name
     bytes.resize(length * value_size_bytes);
     nc_get_att(group_id, variable_id, name, bytes.data());
   }
-  return bytes;
+  return {type != NC_STRING && type != NC_CHAR, bytes};
 }
 
-std::map<std::string, std::string> read_attributes(const NetcdfFile& file) {
-  std::map<std::string, std::string> attributes;
+}  // namespace
+
+Attributes read_attributes(const NetcdfFile& file) {
+  Attributes attributes;
   const auto add_attributes = [&](int group_id, int variable_id, const std::string& owner_name) {
     for (const std::string& name : list_attribute_names(group_id, variable_id)) {
-      attributes[fmt::format("{}:{}", owner_name, name)] +=
-          read_attribute_bytes(group_id, variable_id, name.c_str());
+      const AttributeValue value = read_attribute(group_id, variable_id, name.c_str());
+      AttributeValue& entry = attributes[fmt::format("{}:{}", owner_name, name)];
+      entry.is_numeric |= value.is_numeric;
+      entry.bytes += value.bytes;
     }
   };
   for (const int group_id : file.get_group_ids()) add_attributes(group_id, NC_GLOBAL, "");
@@ -68,7 +75,18 @@ std::map<std::string, std::string> read_attributes(const NetcdfFile& file) {
   return attributes;
 }
 
-}  // namespace
+Attributes read_encoding_attributes(const NetcdfVariable& variable,
+                                    std::span<const std::string> ignored_names) {
+  Attributes attributes;
+  for (const std::string& name : list_attribute_names(variable.group_id, variable.id)) {
+    const std::string full_name = fmt::format("{}:{}", variable.name, name);
+    if (std::ranges::count(kEncodingAttributes, name) > 0 &&
+        std::ranges::count(ignored_names, full_name) == 0) {
+      attributes[full_name] = read_attribute(variable.group_id, variable.id, name.c_str());
+    }
+  }
+  return attributes;
+}
 
 Result<std::string> compare_bytes(std::span<const LaunchFile> parts, const LaunchFile& reference) {
   std::optional<int64_t> first_offset;
@@ -128,11 +146,24 @@ Result<std::string> compare_hyperslabs(const NetcdfVariable& variable, const Hyp
   return is_different ? summary.describe() : std::string();
 }
 
-std::string find_different_attribute(const NetcdfFile& file, const NetcdfFile& reference) {
-  std::vector<std::pair<std::string, std::string>> differences;
-  std::ranges::set_symmetric_difference(read_attributes(file), read_attributes(reference),
-                                        std::back_inserter(differences));
-  return differences.empty() ? "" : differences.front().first;
+std::vector<std::string> list_different_attributes(const Attributes& attributes,
+                                                   const Attributes& reference_attributes) {
+  Attributes differences;
+  std::ranges::set_symmetric_difference(attributes, reference_attributes,
+                                        std::inserter(differences, differences.end()));
+  const auto names = std::views::keys(differences);
+  return {names.begin(), names.end()};
+}
+
+std::string describe_variables(const std::string& file_name, std::vector<std::string> phrases) {
+  // A refusal names several variables, so that one edit of the job can list them all.
+  constexpr size_t kMaxNamedVariableCount = 16;
+  if (phrases.empty()) return "";
+  if (const size_t count = phrases.size(); count > kMaxNamedVariableCount) {
+    phrases.resize(kMaxNamedVariableCount);
+    phrases.push_back(fmt::format("and {} more differ", count - kMaxNamedVariableCount));
+  }
+  return fmt::format("in {}, variable {}", file_name, fmt::join(phrases, ", "));
 }
 
 }  // namespace parareal::restart

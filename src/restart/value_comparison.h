@@ -2,8 +2,10 @@
 // 1.4", and equality by an empty string.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "restart/launch_file.h"
@@ -18,7 +20,23 @@ Result<std::string> compare_hyperslabs(const NetcdfVariable& variable, const Hyp
                                        const NetcdfVariable& reference,
                                        const Hyperslab& reference_region);
 
-// Returns the name of an attribute that differs, as "VARIABLE:NAME" or ":NAME", or an empty string.
-std::string find_different_attribute(const NetcdfFile& file, const NetcdfFile& reference);
+struct AttributeValue {
+  auto operator<=>(const AttributeValue&) const = default;
+
+  bool is_numeric = false;
+  std::string bytes;
+};
+// The keys are "VARIABLE:NAME", or ":NAME" for the attributes of that name of all groups.
+using Attributes = std::map<std::string, AttributeValue>;
+
+Attributes read_attributes(const NetcdfFile& file);
+// Those that give the stored values their meaning, such as `add_offset` and `units`.
+Attributes read_encoding_attributes(const NetcdfVariable& variable,
+                                    std::span<const std::string> ignored_names);
+std::vector<std::string> list_different_attributes(const Attributes& attributes,
+                                                   const Attributes& reference_attributes);
+
+// Joins phrases such as "'u' differs". Returns an empty string for none.
+std::string describe_variables(const std::string& file_name, std::vector<std::string> phrases);
 
 }  // namespace parareal::restart

@@ -17,16 +17,14 @@ Result<CommandSolver> create_command_solver(LoadedJob job) {
 
 Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,
                                         int slice_index, int64_t end_step_index,
-                                        const BlobFile& start_state,
-                                        const restart::OutputKinds& checked_output_kinds) {
+                                        const BlobFile& start_state, const SliceHistory& history) {
   StepRange steps = get_step_range(problem, slice_index);
   steps.step_count = end_step_index - steps.first_step_index;
   SliceArchives solved;
   const Result<TemporaryBlob> state =
       create_temporary_blob([&](const std::filesystem::path& path) -> Result<BlobFile> {
-        const Result<SliceArchives> archives =
-            solver.solve(steps, start_state, path, path.parent_path() / kOutputsDirectoryName,
-                         checked_output_kinds);
+        const Result<SliceArchives> archives = solver.solve(
+            steps, start_state, path, path.parent_path() / kOutputsDirectoryName, history);
         RETURN_IF_ERROR(archives);
         solved = *archives;
         return archives->state;
@@ -41,7 +39,7 @@ Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::P
   certificate.set_work(static_cast<double>(steps.step_count + solved.check_step_count));
   certificate.set_fine_solve_count(1);
   return SolvedSlice{certificate, *state, solved.outputs, solved.check_summary,
-                     solved.checked_output_kinds};
+                     solved.checked_scope};
 }
 
 Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& options,
@@ -60,15 +58,16 @@ Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& op
   RETURN_IF_ERROR(state);
 
   std::span<const SelectedSlice> selection = (*output)->get_selection();
-  restart::OutputKinds checked_output_kinds;
+  const TemporaryBlob initial_state = *state;
+  SliceHistory history{.initial_state = initial_state.get()};
   for (int index = 0; !selection.empty(); ++index) {
     const bool is_selected = selection.front().source_index == index;
     const Result<SolvedSlice> slice = solve_command_slice(
         *solver, problem, index,
         is_selected ? selection.front().end_step_index : get_end_step_index(problem, index),
-        **state, checked_output_kinds);
+        **state, history);
     if (!slice) return job.attribute_error(slice.error());
-    if (index == 0) checked_output_kinds = slice->checked_output_kinds;
+    history.checked_scope = slice->checked_scope;
     certificates.push_back(slice->certificate);
     state = slice->state;
     if (!is_selected) continue;

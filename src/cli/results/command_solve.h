@@ -12,7 +12,7 @@ struct SolvedSlice {
   std::optional<BlobFile> outputs;  // Exists as long as `state` does.
   // Both are as in SliceArchives.
   std::string check_summary{};
-  restart::OutputKinds checked_output_kinds{};
+  restart::CheckedScope checked_scope{};
 };
 
 // `job` is complete. Refuses a job of another CPU class. An interrupt ends the solver's launches.
@@ -22,7 +22,7 @@ Result<CommandSolver> create_command_solver(LoadedJob job);
 Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,
                                         int slice_index, int64_t end_step_index,
                                         const BlobFile& start_state,
-                                        const restart::OutputKinds& checked_output_kinds = {});
+                                        const SliceHistory& history = {});
 
 // Completes `job` and solves its slices in sequence. Returns the summary of CommandOutput::finish,
 // and appends to `certificates`.

@@ -45,6 +45,7 @@ void Scheduler::continue_run(const ScheduledTask& finished, const pb::TaskResult
   // As in the predecessor's accepted message, or the owner's task would be another one.
   *task.task.mutable_checked_output_kinds() = finished.task.checked_output_kinds();
   task.task.mutable_checked_output_kinds()->MergeFrom(result.checked_output_kinds());
+  task.task.set_restart_evidence(select_restart_evidence(finished.task, result));
   task.handler = [](const TaskOutcome&) {};
   task.is_stealable = false;
   const double transfer_s = estimate_transfer_time_s(result.outputs(0).size_bytes(),

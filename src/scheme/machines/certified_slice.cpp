@@ -133,6 +133,7 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
     accepted_jump_ = *jump;
     history_ = message.window_history();
     checked_output_kinds_ = message.checked_output_kinds();
+    restart_evidence_ = message.restart_evidence();
     may_keep_iterate_ = handle_jump(message, *jump, history_) && iterate_ &&
                         compute_bound(message, *jump) <= get_budget(problem_, slice_index_);
     phase_ = AcceptancePhase::kTesting;
@@ -227,6 +228,7 @@ bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump
   accepted.set_error_bound(error_bound);
   *accepted.mutable_window_history() = history_;
   *accepted.mutable_checked_output_kinds() = iterate_->get_checked_output_kinds();
+  accepted.set_restart_evidence(iterate_->get_restart_evidence());
   return true;
 }
 
@@ -249,6 +251,7 @@ void CertifiedSlice::replace_iterate(const pb::Blob& state, double jump,
   const TaskSequence sequence = sweep_end_index ? TaskSequence(*sweep_end_index) : segment_;
   pb::Task task = make_fine_task(slice_index_, state);
   *task.mutable_checked_output_kinds() = checked_output_kinds_;
+  task.set_restart_evidence(restart_evidence_);
   iterate_ = std::make_shared<FineIterate>(problem_, std::move(task), iterate_, jump, sequence);
   iterate_->poll(context);
 }

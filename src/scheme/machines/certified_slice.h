@@ -113,6 +113,7 @@ class CertifiedSlice : public SliceMachine {
   std::optional<PendingTask> screening_;
   pb::WindowHistory history_;
   google::protobuf::RepeatedField<uint32_t> checked_output_kinds_;  // Of the accepted input.
+  std::string restart_evidence_;                                    // Likewise.
   WorkLog work_log_;
   SliceOutput output_;
 };

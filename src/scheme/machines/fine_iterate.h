@@ -32,6 +32,7 @@ class FineIterate {
   // Null also if the slice has no diagnostics.
   const pb::Blob* get_diagnostics() const { return solve_.get_output(1); }
   const auto& get_checked_output_kinds() const { return solve_.get_checked_output_kinds(); }
+  const std::string& get_restart_evidence() const { return solve_.get_restart_evidence(); }
   std::string get_failure() const { return solve_.get_failure(); }
   // Describes the first contradiction of the growth bound up to this iterate, if there is one.
   const std::optional<std::string>& get_contradiction() const { return contradiction_; }

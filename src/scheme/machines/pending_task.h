@@ -7,6 +7,7 @@
 
 #include "scheme/machines/slice_machine.h"
 #include "scheme/problem/segments.h"
+#include "scheme/problem/task.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
@@ -55,6 +56,9 @@ class PendingTask {
   const google::protobuf::RepeatedField<uint32_t>& get_checked_output_kinds() const {
     return result_->checked_output_kinds().empty() ? task_.checked_output_kinds()
                                                    : result_->checked_output_kinds();
+  }
+  const std::string& get_restart_evidence() const {
+    return select_restart_evidence(task_, *result_);
   }
   double get_work() const { return result_ ? result_->work() : 0; }
 

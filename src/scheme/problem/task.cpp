@@ -31,6 +31,10 @@ pb::Task make_segment_coarse_task(const pb::Problem& problem, int slice_index,
   return task;
 }
 
+const std::string& select_restart_evidence(const pb::Task& task, const pb::TaskResult& result) {
+  return result.restart_evidence().empty() ? task.restart_evidence() : result.restart_evidence();
+}
+
 int get_task_end_index(const pb::Task& task) {
   return task.slice_index() + task.extra_slice_count() + 1;
 }

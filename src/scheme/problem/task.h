@@ -11,6 +11,8 @@ namespace parareal {
 
 // The task that maps a certificate's start state to its output.
 pb::Task make_fine_task(int slice_index, const pb::Blob& start_state);
+// Returns that of the fine solve which follows `task`.
+const std::string& select_restart_evidence(const pb::Task& task, const pb::TaskResult& result);
 
 pb::Task make_chain_task(pb::TaskKind kind, int slice_index, std::initializer_list<pb::Blob> inputs,
                          int solver_index = 0);

@@ -1,0 +1,141 @@
+#include "restart/restart_evidence.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <set>
+
+#include "common/digest.h"
+#include "restart/output_kinds.h"
+
+namespace parareal::restart {
+namespace {
+
+using Series = pb::RestartEvidence::Series;
+
+constexpr uint64_t kStateKey = 0;
+constexpr size_t kMaxSeriesCount = 16384;
+
+template <typename Hash>
+Hash compute_hash(const std::string& text) {
+  Hash hash = 0;
+  std::memcpy(&hash, compute_digest(text).data(), sizeof(hash));
+  return hash;
+}
+
+// What one launch has written of a series.
+struct SeriesContent {
+  std::string name = "the state";
+  int64_t max_size = 0;
+  // Of each file: its size, and the steps in its name, counted from the launch's start.
+  std::multiset<std::vector<int64_t>> entries{};
+};
+
+std::map<uint64_t, SeriesContent> group_by_series(std::span<const LaunchFile> outputs,
+                                                  int64_t start_step, int64_t end_step) {
+  std::map<uint64_t, SeriesContent> contents{{kStateKey, {}}};
+  for (const LaunchFile& file : outputs) {
+    SeriesContent& content = contents[compute_series_key(file)];
+    content.name = file.name;
+    content.max_size = std::max(content.max_size, file.content_size);
+    std::vector<int64_t> entry{file.content_size};
+    for (const int64_t number : list_varying_integers(file)) {
+      if (start_step <= number && number <= end_step) entry.push_back(number - start_step);
+    }
+    content.entries.insert(entry);
+  }
+  return contents;
+}
+
+// Equal slices write equal signatures while they keep their phase in the model's period. A change
+// may have come before or after this slice's start, so both it and the next are compared. If those
+// pass, the phase does not matter. Returns whether this slice must be compared.
+bool track_phase(Series& series, int64_t step_count, const SeriesContent& content) {
+  if (series.regularity() != Series::REGULARITY_REGULAR) {
+    const bool is_shifted = series.regularity() == Series::REGULARITY_SHIFTED;
+    series.set_regularity(Series::REGULARITY_IRRELEVANT);
+    return is_shifted;
+  }
+  const auto signature = compute_hash<uint32_t>(fmt::to_string(fmt::join(content.entries, "")));
+  if (series.signature_step_count() != step_count) {
+    series.set_signature_step_count(step_count);
+    series.set_signature(signature);
+  }
+  if (series.signature() == signature) return false;
+  series.set_regularity(Series::REGULARITY_SHIFTED);
+  return true;
+}
+
+}  // namespace
+
+uint64_t compute_series_key(const LaunchFile& output) {
+  return compute_hash<uint64_t>(output.kind + '\0' + output.layout);
+}
+
+Result<void> RestartEvidence::load(const std::string& bytes) {
+  pb::RestartEvidence message;
+  if (!message.ParseFromString(bytes))
+    return make_error(ErrorCode::kInvalidArgument, "the task's restart_evidence is malformed");
+  for (const Series& series : message.series()) series_[series.key()] = series;
+  return {};
+}
+
+Result<std::string> RestartEvidence::serialize() const {
+  if (series_.size() > kMaxSeriesCount) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the outputs have {} combinations of a kind and the names of NetCDF variables "
+        "and attributes; expected at most {}",
+        series_.size(), kMaxSeriesCount);
+  }
+  pb::RestartEvidence message;
+  message.set_is_present(true);
+  for (const auto& [key, series] : series_) {
+    *message.add_series() = series;
+    message.mutable_series()->rbegin()->set_key(key);
+  }
+  return message.SerializeAsString();
+}
+
+void RestartEvidence::add_comparison(std::span<const int64_t> restart_steps,
+                                     std::span<const LaunchFile> outputs) {
+  for (const auto& [key, content] : group_by_series(outputs, 0, 0)) {
+    Series& series = series_[key];
+    if (series.restart_divisor() == 0) {
+      series.set_calendar_periods(calendar_.list_starting_periods(restart_steps.back()));
+      series.set_compared_size(content.max_size);
+    }
+    if (series.compared_size() != content.max_size) series.set_has_varying_size(true);
+    for (const int64_t step : restart_steps) {
+      series.set_restart_divisor(std::gcd(series.restart_divisor(), step));
+      if (series.calendar_periods() != 0)
+        series.set_calendar_periods(series.calendar_periods() &
+                                    calendar_.list_starting_periods(step));
+    }
+  }
+}
+
+std::string RestartEvidence::add_slice(int64_t start_step, int64_t end_step,
+                                       std::span<const LaunchFile> outputs) {
+  const uint32_t periods = calendar_.list_starting_periods(start_step);
+  std::string gap;
+  for (const auto& [key, content] : group_by_series(outputs, start_step, end_step)) {
+    Series& series = series_[key];
+    const bool is_shifted = track_phase(series, end_step - start_step, content);
+    if (series.restart_divisor() <= 0 ||
+        (!series.has_varying_size() && content.max_size > series.compared_size())) {
+      gap = fmt::format("{} has content that was never compared after a restart", content.name);
+    } else if ((series.calendar_periods() & ~periods) != 0) {
+      gap = fmt::format("{} was compared only after restarts on other days of the calendar than {}",
+                        content.name, format_date(calendar_.compute_date(start_step)));
+    } else if (is_shifted || start_step % series.restart_divisor() != 0) {
+      gap = fmt::format("{} was compared only after restarts at other steps of its period",
+                        content.name);
+    }
+  }
+  return gap;
+}
+
+}  // namespace parareal::restart

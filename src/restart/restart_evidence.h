@@ -1,0 +1,41 @@
+// What a run's launches have been shown to write regardless of restarts. A series is the state, or
+// the outputs of one kind and layout. docs/restart-checks.md lists the gaps.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "common/result.h"
+#include "restart/launch_file.h"
+#include "restart/restart.pb.h"
+#include "restart/step_calendar.h"
+
+namespace parareal::restart {
+
+// Identifies the series of an output.
+uint64_t compute_series_key(const LaunchFile& output);
+
+class RestartEvidence {
+ public:
+  explicit RestartEvidence(const StepCalendar& calendar) : calendar_(calendar) {}
+
+  // Adds a result of `serialize`, which is never empty, or nothing for an empty string.
+  Result<void> load(const std::string& bytes);
+  // Fails with kInvalidArgument if there are more series than a slice's message should carry.
+  Result<std::string> serialize() const;
+
+  // A launch from the last of `restart_steps` has written `outputs`, and its chain with those
+  // restarts has equalled one launch.
+  void add_comparison(std::span<const int64_t> restart_steps, std::span<const LaunchFile> outputs);
+
+  // Records when a slice after the first has written `outputs`. Returns what the comparisons do not
+  // cover, or an empty string. Unless it is empty, the caller must compare the slice.
+  std::string add_slice(int64_t start_step, int64_t end_step, std::span<const LaunchFile> outputs);
+
+ private:
+  const StepCalendar calendar_;
+  std::map<uint64_t, pb::RestartEvidence::Series> series_;
+};
+
+}  // namespace parareal::restart
