@@ -52,6 +52,12 @@ void NodeHost::add_disk_probes() {
     idle_tick_count += pending_batch_count_ == 0;
     return idle_tick_count + services_.metadata_committer.get_statistics().batch_total;
   });
+  // A holder that can neither load nor store its records would keep the others from their work.
+  watchdog_.add_probe(
+      [this, intact_tick_count = int64_t{0}]() mutable {
+        return intact_tick_count += !services_.metadata_committer.has_io_error();
+      },
+      static_cast<int64_t>(kFailureTimeout.count / kTickPeriod.count));
   watchdog_.add_probe([this, posted_count = int64_t{0},
                        executed_count = std::make_shared<std::atomic<int64_t>>()]() mutable {
     if (*executed_count == posted_count) {
@@ -68,9 +74,15 @@ void NodeHost::check_disk() {
   watchdog_.handle_tick();
   if (watchdog_.is_disk_hung() == was_hung) return;
   if (was_hung) return write_log(LogLevel::kWarning, "the disk responds again");
-  write_log(LogLevel::kError, fmt::format("a disk operation has been blocked for {} s; this node "
-                                          "exchanges no messages until it returns",
-                                          kDiskTimeout.count()));
+  if (services_.metadata_committer.has_io_error()) {
+    write_log(LogLevel::kError,
+              "the disk keeps failing to read or write the metadata; this node exchanges no "
+              "messages until that succeeds");
+  } else {
+    write_log(LogLevel::kError, fmt::format("a disk operation has been blocked for {} s; this node "
+                                            "exchanges no messages until it returns",
+                                            kDiskTimeout.count()));
+  }
   refuse_pending_requests();
 }
 

@@ -5,6 +5,11 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{250};
 
+template <typename Value>
+bool is_io_error(const Result<Value>& outcome) {
+  return !outcome && outcome.error().code != ErrorCode::kResourceExhausted;
+}
+
 }  // namespace
 
 MetadataCommitter::MetadataCommitter(std::unique_ptr<MetadataDatabase> database,
@@ -31,10 +36,8 @@ void MetadataCommitter::submit_file_write(std::function<void()> write_file) {
 
 void MetadataCommitter::submit_read(std::vector<std::string> key_prefixes, ReadHandler handler) {
   const std::lock_guard lock(mutex_);
-  queued_reads_.emplace_back(
-      [this, key_prefixes = std::move(key_prefixes), handler = std::move(handler)] {
-        handler(database_->read_rows(key_prefixes));
-      });
+  queued_reads_.emplace_back([this, key_prefixes = std::move(key_prefixes),
+                              handler = std::move(handler)] { handler(read_rows(key_prefixes)); });
   condition_.notify_one();
 }
 
@@ -43,12 +46,19 @@ void MetadataCommitter::run(const std::stop_token& stop_token) {
   const auto has_work = [this] {
     return !queued_group_.batch_ids.empty() || queued_file_write_ || !queued_reads_.empty();
   };
-  while (condition_.wait(lock, stop_token, has_work)) {
+  const auto wait_for_work = [&] {
+    if (!has_read_io_error_) return condition_.wait(lock, stop_token, has_work);
+    return condition_.wait_for(lock, stop_token, kRetryInterval, has_work) ||
+           !stop_token.stop_requested();
+  };
+  while (wait_for_work()) {
     Group group = std::exchange(queued_group_, {});
     const std::function<void()> write_file = std::exchange(queued_file_write_, nullptr);
     const auto reads = std::exchange(queued_reads_, {});
     lock.unlock();
-    for (const std::function<void()>& read_rows : reads) read_rows();
+    if (has_read_io_error_)
+      has_read_io_error_ = is_io_error(database_->read_rows(unreadable_key_prefixes_));
+    for (const std::function<void()>& execute_read : reads) execute_read();
     if (write_file) write_file();
     if (group.batch_ids.empty() || stop_token.stop_requested()) {
       lock.lock();
@@ -68,6 +78,13 @@ void MetadataCommitter::run(const std::stop_token& stop_token) {
   }
 }
 
+Result<MetadataValues> MetadataCommitter::read_rows(const std::vector<std::string>& key_prefixes) {
+  Result<MetadataValues> rows = database_->read_rows(key_prefixes);
+  if (is_io_error(rows) && !has_read_io_error_.exchange(true))
+    unreadable_key_prefixes_ = key_prefixes;
+  return rows;
+}
+
 Result<void> MetadataCommitter::commit_changes(const MetadataChanges& changes) {
   const auto start_time = std::chrono::steady_clock::now();
   auto outcome = database_->commit(changes);
@@ -77,6 +94,7 @@ Result<void> MetadataCommitter::commit_changes(const MetadataChanges& changes) {
   }
   statistics_.record_batch(start_time);
   is_failing_ = !outcome;
+  has_commit_io_error_ = is_io_error(outcome);
   if (outcome) reserve_.replenish_space();
   return outcome;
 }

@@ -39,6 +39,9 @@ class MetadataCommitter {
   void submit_read(std::vector<std::string> key_prefixes, ReadHandler handler);
   // Whether the latest commit failed.
   bool is_failing() const { return is_failing_; }
+  // Whether the latest commit or a read failed for another cause than a lack of space. Both are
+  // repeated until they succeed.
+  bool has_io_error() const { return has_commit_io_error_ || has_read_io_error_; }
   const SyncStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -48,6 +51,7 @@ class MetadataCommitter {
   };
 
   void run(const std::stop_token& stop_token);
+  Result<MetadataValues> read_rows(const std::vector<std::string>& key_prefixes);
   Result<void> commit_changes(const MetadataChanges& changes);
 
   const std::unique_ptr<MetadataDatabase> database_;
@@ -55,6 +59,9 @@ class MetadataCommitter {
   const Handlers handlers_;
   SyncStatistics statistics_;
   std::atomic<bool> is_failing_ = false;
+  std::atomic<bool> has_commit_io_error_ = false;
+  std::atomic<bool> has_read_io_error_ = false;
+  std::vector<std::string> unreadable_key_prefixes_;  // Only `thread_` uses it.
 
   std::mutex mutex_;
   std::condition_variable_any condition_;

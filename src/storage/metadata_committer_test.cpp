@@ -45,9 +45,11 @@ class MetadataCommitterTest : public testing::Test {
       ASSERT_TRUE(wait_until([&] { return failures_.get_count() >= 2; }));
       EXPECT_THAT(written_batch_ids_.get_values(), IsEmpty());
       EXPECT_TRUE(committer_->is_failing());
+      EXPECT_EQ(committer_->has_io_error(), faults.should_fail_sync != nullptr);
     }
     ASSERT_TRUE(wait_for_batches(2));
     EXPECT_FALSE(committer_->is_failing());
+    EXPECT_FALSE(committer_->has_io_error());
     EXPECT_THAT(written_batch_ids_.get_values(), ElementsAre(1, 2));
     EXPECT_THAT(restart_and_read(), ElementsAre(Pair("kept", "first"), Pair("replaced", "second")));
   }
