@@ -19,7 +19,7 @@ RunAges::RunAges(Runtime& runtime, MetadataWriter& metadata, const StoredState& 
   const auto uptimes = load_messages<pb::StoredUptime>(stored_state, kUptimeKey);
   const bool has_uptime = !uptimes.empty() && uptimes.front().disk_id() == disk_id;
   if (has_uptime) stored_uptime_ms_ = uptimes.front().uptime_ms();
-  uptime_offset_ms_ += stored_uptime_ms_;
+  tick_uptime_ms_ = stored_uptime_ms_;
   for (const auto& end : load_messages<pb::StoredRunEnd>(stored_state, kRunEndKeyPrefix)) {
     if (has_uptime && end.disk_id() == disk_id && end.uptime_ms() <= stored_uptime_ms_) {
       ends_by_run_id_[end.run_id()] = end;
@@ -61,7 +61,15 @@ void RunAges::erase_run(const std::string& run_id) {
   if (ends_by_run_id_.erase(run_id) > 0) metadata_.erase(kRunEndKeyPrefix + run_id);
 }
 
+// A longer gap between two ticks is a pause, in which no client could fetch a run.
+int64_t RunAges::get_uptime_ms() const {
+  const int64_t max_gap_ms = runtime_.get_duration(kCallTimeout) / std::chrono::milliseconds(1);
+  return tick_uptime_ms_ + std::min(runtime_.get_steady_time_ms() - tick_time_ms_, max_gap_ms);
+}
+
 void RunAges::handle_tick() {
+  tick_uptime_ms_ = get_uptime_ms();
+  tick_time_ms_ = runtime_.get_steady_time_ms();
   if (!ends_by_run_id_.empty() && get_uptime_ms() >= stored_uptime_ms_ + kUptimeWritePeriodMs) {
     store_uptime();
   }

@@ -1,8 +1,8 @@
 // How long ago the runs ended whose records this node holds, by steady clocks alone.
 //
 // Invariant: an age is at most the real time since the run's end. The disk stores its uptime, the
-// sum of the steady time of its processes, and that sum at each run's end. Downtime, a crash and a
-// rollback of the disk only lower an age.
+// sum of the steady time of its processes, and that sum at each run's end. Downtime, a pause of the
+// process, a crash and a rollback of the disk only lower an age.
 #pragma once
 
 #include <map>
@@ -34,14 +34,16 @@ class RunAges {
   void handle_tick();
 
  private:
-  int64_t get_uptime_ms() const { return runtime_.get_steady_time_ms() + uptime_offset_ms_; }
+  int64_t get_uptime_ms() const;
   void store_end(const pb::StoredRunEnd& end);
   void store_uptime();
 
   Runtime& runtime_;
   MetadataWriter& metadata_;
   uint64_t disk_id_;
-  int64_t uptime_offset_ms_ = -runtime_.get_steady_time_ms();
+  // At the latest tick.
+  int64_t tick_time_ms_ = runtime_.get_steady_time_ms();
+  int64_t tick_uptime_ms_ = 0;
   int64_t stored_uptime_ms_ = 0;
   std::map<std::string, pb::StoredRunEnd> ends_by_run_id_;
 };
