@@ -88,3 +88,17 @@ An independent test of the check for copies, run by a model, found that it refus
 seeds were removed. That command now adds the usual seeds to any node that it moves (`test_port_is_replaced_although_the_other_seeds_were_removed`).
 
 **Superseded** by [explicit founding and recovery](../founding-and-recovery.md), which replaced these mechanisms and their tests.
+
+## `delete` in the copy of a local cluster deletes the original's run
+
+**Found by** an independent test of earlier leads, run by a model.
+
+**Symptom.** `cluster up` refused the documented copy, and the script's next `delete`, with the copy's `client.toml`, succeeded on the original.
+
+**Cause.** That file has the original's addresses, token and cluster ID until the recovery.
+
+**Fix.** Both clients refuse a configuration if every `node-*/data` beside it has `needs_recovery`. One marker is not enough, since a recovery leaves it in the nodes that it omits.
+
+**Still open.** A raw clone without the marker.
+
+**Test.** `test_configuration_in_a_backup_does_not_address_the_original`.

@@ -36,7 +36,20 @@ def read_config(path: str | os.PathLike[str] | None) -> ClientConfig:
         raise ConfigurationError(f"{os.fspath(path)}: {error}") from error
 
 
+def _check_is_no_backup(directory: Path) -> None:
+    """The backup of a local cluster has the original's addresses, token and ID."""
+    has_markers = [
+        os.path.exists(path / "needs_recovery") for path in directory.glob("node-*/data")
+    ]
+    if has_markers and all(has_markers):
+        raise ValueError(
+            "it belongs to a backup, whose nodes have the file needs_recovery, and addresses the "
+            f"original cluster; run `parareal cluster recover --directory {directory}` first"
+        )
+
+
 def _parse_config(path: Path) -> ClientConfig:
+    _check_is_no_backup(path.parent)
     table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     if unknown_keys := sorted(table.keys() - _KEYS):
         raise ValueError(f"unknown key {unknown_keys[0]}; expected one of {', '.join(_KEYS)}")

@@ -3,8 +3,35 @@
 #include <cstdlib>
 
 #include "cli/client/run_selector.h"
+#include "daemon/cluster_binding.h"
 
 namespace parareal::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The configuration in the backup of a local cluster has the original's addresses, token and ID.
+// A recovery leaves the marker only in the nodes that it omits.
+Result<void> check_is_no_backup(const fs::path& config_path) {
+  const fs::path directory = fs::absolute(config_path).parent_path();
+  bool has_marker = false;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    const fs::path data_directory = entry.path() / "data";
+    if (!entry.path().filename().string().starts_with("node-") ||
+        !fs::exists(data_directory, error))
+      continue;
+    has_marker = fs::exists(data_directory / kRecoveryMarkerFileName, error);
+    if (!has_marker) break;
+  }
+  if (!has_marker) return {};
+  return make_error(ErrorCode::kConflict,
+                    "{} belongs to a backup, whose nodes have the file {}, and addresses the "
+                    "original cluster; run `parareal cluster recover --directory {}` first",
+                    config_path.string(), kRecoveryMarkerFileName, directory.string());
+}
+
+}  // namespace
 
 void Connection::add_options(Command& command, double default_retry_timeout_s) {
   retry_timeout_s_ = default_retry_timeout_s;
@@ -33,6 +60,7 @@ Result<ClusterClient*> Connection::get_client() {
   }
   Result<ClientConfig> config = read_client_config(get_config_path());
   RETURN_IF_ERROR(config);
+  RETURN_IF_ERROR(check_is_no_backup(get_config_path()));
   client_ = std::make_unique<ClusterClient>(*std::move(config), *retry_timeout_s_);
   return client_.get();
 }
