@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -124,13 +125,16 @@ Result<void> append_file(const ArchiveSource& source, int64_t& free_size_bytes,
 Result<void> unpack_file(ArchiveReader& reader, int64_t size_bytes, const fs::path& path) {
   std::error_code ignored_error;  // open_file reports it.
   fs::create_directories(path.parent_path(), ignored_error);
-  const Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+  Result<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   RETURN_IF_ERROR(file);
-  return visit_chunks(size_bytes, [&](std::span<std::byte> chunk) -> Result<void> {
+  RETURN_IF_ERROR(visit_chunks(size_bytes, [&](std::span<std::byte> chunk) -> Result<void> {
     RETURN_IF_ERROR(reader.read_content(chunk));
     if (!write_exactly(file->get(), chunk)) return make_errno_error("write", path);
     return {};
-  });
+  }));
+  // A network file system may report a failed write only here.
+  if (close(file->release()) != 0) return make_errno_error("write", path);
+  return {};
 }
 
 Error refuse_archive() {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "command/archive.h"
+#include "common/file_copy.h"
 #include "restart/binary_file.h"
 #include "restart/launch_logs.h"
 
@@ -150,7 +151,7 @@ class ModelFileStager {
     RETURN_IF_ERROR(is_omitted);
     if (*is_omitted) return {};
     const fs::path target = directory_ / name;
-    fs::copy_file(source, target);
+    RETURN_IF_ERROR(copy_whole_file(source, target));
     fs::permissions(target, fs::perms::owner_write, fs::perm_options::add);
     return mark_as_staged(target);
   }

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "common/file_copy.h"
 #include "storage/data_directory.h"
 #include "storage/metadata_database.h"
 
@@ -47,7 +48,7 @@ Result<void> copy_metadata_files(const fs::path& directory, const fs::path& targ
     const std::string name = std::string(kMetadataFileName) + suffix;
     if (!fs::exists(directory / name)) break;
     RETURN_IF_ERROR(create_directories_durably(target_directory));
-    fs::copy_file(directory / name, target_directory / name, fs::copy_options::overwrite_existing);
+    RETURN_IF_ERROR(copy_whole_file(directory / name, target_directory / name));
     fs::permissions(target_directory / name, fs::perms::owner_write, fs::perm_options::add);
     RETURN_IF_ERROR(sync_path(target_directory / name));
     RETURN_IF_ERROR(sync_path(target_directory));

@@ -15,6 +15,7 @@
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
 #include "common/file.h"
+#include "common/file_copy.h"
 #include "job/cluster_id_key.h"
 #include "job/toml_document.h"
 #include "transport/credentials.h"
@@ -214,7 +215,7 @@ struct ClusterInitCommand {
                                               const fs::path& host_directory) const {
     fs::create_directories(host_directory);
     for (const char* name : {kCertificateFileName, kKeyFileName, kTokenFileName}) {
-      fs::copy_file(root / name, host_directory / name, fs::copy_options::overwrite_existing);
+      RETURN_IF_ERROR(copy_whole_file(root / name, host_directory / name));
     }
     const std::string listen_host = listens_on_host ? host : "0.0.0.0";
     // parareald accepts only a numeric api_listen_address.
