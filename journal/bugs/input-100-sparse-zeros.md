@@ -9,7 +9,8 @@
 **Fix.** Zeros need `missing_value` if they lie over 5 K outside all other temperatures of their level, or fill a wet cell that far outside the range
 of its neighbours.
 
-**Rejected.** The distance to the nearest neighbouring value: a true zero between ice at -6 °C and water at 7 °C would need the key.
+**Rejected.** Testing cells beside missing values: COADS has true zeros there, in the Sea of Azov and the Arctic.
+The distance to the nearest neighbouring value: a true zero between ice at -6 °C and water at 7 °C would need the key.
 
 **Cost.** Zeros in under 1% of water that is itself within 5 K of 0 °C remain data, as do those of fluxes and currents.
 

@@ -91,3 +91,10 @@ def test_zero_within_a_front_is_data(tmp_path):
     dataset = make_dataset(np.where(axis < 20, -6, 7), lat=axis, lon=axis)
     dataset.thetao[0, 10, 20] = 0
     assert read_initial_state(tmp_path, dataset)[0].temperature[0, 0, 10, 20] == 0
+
+
+def test_zero_beside_missing_values_is_data(tmp_path):
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(np.where(axis < 20, 8, 1), lat=axis, lon=axis)
+    dataset.thetao[0, 10, 10:12] = [0, np.nan]
+    assert read_initial_state(tmp_path, dataset)[0].temperature[0, 0, 10, 10] == 0

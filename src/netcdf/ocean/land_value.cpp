@@ -116,10 +116,13 @@ Result<RegriddedField> LandValueLocator::restore_water_values() const {
 
 std::optional<std::string> LandValueLocator::find_isolated_temperature() const {
   if (type_.quantity != Quantity::kTemperature) return std::nullopt;
+  // Sparse observations, as on a coast, may differ that much from the few beside them.
+  const auto is_complete = [&](size_t index) { return unmasked_.valid_fractions[index] == 1; };
   for (size_t index = 0; index < masked_.values.size(); ++index) {
-    if (std::isnan(masked_.values[index]) && !std::isnan(unmasked_.values[index]) &&
+    if (consists_of_value(index) && is_complete(index) &&
         water_[index % water_.size()].wet_fraction > 0 &&
-        measure_distance_from_neighbours(index) > kMaxTemperatureJumpK) {
+        measure_distance_from_neighbours(index) > kMaxTemperatureJumpK &&
+        std::ranges::all_of(list_neighbours(index), is_complete)) {
       return format_position(index);
     }
   }

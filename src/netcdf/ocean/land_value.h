@@ -21,7 +21,7 @@ class LandValueLocator {
   Result<RegriddedField> restore_water_values() const;
 
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
-  // temperatures of the adjacent cells.
+  // temperatures of the adjacent cells, and those have no missing value.
   std::optional<std::string> find_isolated_temperature() const;
 
  private:
