@@ -283,6 +283,11 @@ paths:
                 owner: { type: string }
                 copies: { type: integer, minimum: 2, maximum: 16, default: 3 }
                 temporary: { type: boolean, description: It is deleted with its last run. }
+                request_id:
+                  type: string
+                  minLength: 1
+                  maxLength: 256
+                  description: Unique to this request and its repetitions, which get 409 once the data set is deleted.
       responses:
         "200":
           description: The status, with `blobs` if the data set is complete.
@@ -458,7 +463,7 @@ paths:
           in: query
           description: A pattern for the whole name, with the shell's `*`, `?` and `[]`.
           schema: { type: string, minLength: 1 }
-        - { name: owner, in: query, schema: { type: string } }
+        - { name: owner, in: query, schema: { type: string, minLength: 1 } }
         - name: state
           in: query
           description: States, separated by commas. `held` selects the queued runs that are held.
@@ -563,6 +568,8 @@ paths:
     patch:
       operationId: updateRun
       x-access: owner
+      parameters:
+        - { name: expected_state, in: query, schema: { $ref: "#/components/schemas/ExpectedState" } }
       summary: Changes a run's priority, deadline or retention, durably.
       requestBody:
         required: true
@@ -586,6 +593,8 @@ paths:
     delete:
       operationId: deleteRun
       x-access: owner
+      parameters:
+        - { name: expected_state, in: query, schema: { $ref: "#/components/schemas/ExpectedState" } }
       summary: Cancels the run if it is running, and removes its data.
       responses:
         "200":
@@ -605,6 +614,8 @@ paths:
     post:
       operationId: cancelRun
       x-access: owner
+      parameters:
+        - { name: expected_state, in: query, schema: { $ref: "#/components/schemas/ExpectedState" } }
       summary: Cancels a run. One that has already ended keeps its outcome.
       responses:
         "200":
@@ -617,6 +628,8 @@ paths:
     post:
       operationId: holdRun
       x-access: owner
+      parameters:
+        - { name: expected_state, in: query, schema: { $ref: "#/components/schemas/ExpectedState" } }
       summary: Frees a run's slots, and keeps its saved slices. It has no effect on a run that has ended.
       requestBody:
         content: { application/json: { schema: { $ref: "#/components/schemas/HoldRequest" } } }
@@ -631,6 +644,8 @@ paths:
     post:
       operationId: releaseRun
       x-access: owner
+      parameters:
+        - { name: expected_state, in: query, schema: { $ref: "#/components/schemas/ExpectedState" } }
       summary: Lets a held run continue from its saved slices.
       requestBody:
         content: { application/json: { schema: { $ref: "#/components/schemas/HoldRequest" } } }
@@ -855,7 +870,7 @@ paths:
                 secret:
                   type: string
                   pattern: "^[0-9a-fA-F]{64}$"
-                  description: 32 random bytes. Give them to make the request repeatable; by default, the node draws them.
+                  description: 32 random bytes. Give them to make the request repeatable; by default, the node draws them. A revoked secret gets 409.
       responses:
         "200":
           description: The token, with `token`.
@@ -919,6 +934,17 @@ paths:
       operationId: cancelEnsemble
       x-access: analyst
       summary: Cancels all active members. It needs the token of the ensemble's owner, or of an operator.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                run_ids:
+                  type: array
+                  items: { $ref: "#/components/schemas/RunId" }
+                  description: Only these members, so that a delayed request cancels no later retry.
       responses:
         "200":
           description: The ensemble, with its members.
@@ -964,7 +990,7 @@ components:
       in: path
       required: true
       description: Its ID, or its name unless several ensembles have that (409).
-      schema: { type: string }
+      schema: { type: string, minLength: 1 }
     DataSet:
       { name: data_set, in: path, required: true, description: A name or an ID., schema: { type: string } }
     RunId:
@@ -1274,6 +1300,10 @@ components:
           properties:
             step_cost_us: { type: number, minimum: 0, maximum: 3600000000, default: 0 }
             mode: { enum: [spin, sleep], default: spin }
+    ExpectedState:
+      description: As `state` of a list. In any other state, the run stays unchanged, and the answer is 409.
+      type: string
+      minLength: 1
     ExpectedControlVersion:
       type: integer
       minimum: 0

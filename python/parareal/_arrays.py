@@ -49,5 +49,20 @@ def _store_entry(name: str, entry: object, path: Path) -> object:
     data = data.copy()
     # The packing of the array's own file would round values that were changed since.
     data[variable].encoding = {}
-    data.to_netcdf(path)
+    _write_dataset(data, path)
     return keys | {"path": path}
+
+
+def _write_dataset(dataset: Any, path: Path) -> None:
+    """As to_netcdf, which does not lock the creation of the file and of its variables."""
+    from xarray.backends import NetCDF4DataStore
+
+    from parareal._netcdf_lock import NETCDF_LOCK
+
+    dataset = dataset.compute()  # A lazy array takes xarray's lock itself.
+    with NETCDF_LOCK:
+        store = NetCDF4DataStore.open(  # type: ignore[no-untyped-call]
+            path, mode="w", lock=NETCDF_LOCK
+        )
+        with contextlib.closing(store):
+            dataset.dump_to_store(store)

@@ -16,10 +16,10 @@ from parareal._executable import Executable, get_executable_name
 from parareal._jobs import names_plugin, needs_executable, normalize_job, open_job_file
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
-from parareal.ensemble import Ensemble, read_ensemble_status
+from parareal.ensemble import Ensemble, list_member_runs, read_ensemble_status
 from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
 from parareal.records import DataSet, Demand, EnsembleStatus, RunStatus, Token, TokenRole
-from parareal.run import Run
+from parareal.run import Run, format_states
 
 if TYPE_CHECKING:
     import xarray
@@ -87,7 +87,7 @@ class Client:
     def get_ensemble(self, name_or_id: str) -> Ensemble:
         """Returns a handle. A name that several ensembles have is refused."""
         status = read_ensemble_status(self._transport, name_or_id)
-        runs = [self.get_run(member.run_id) for member in status.members]
+        runs = list_member_runs(status, self.get_run)
         return Ensemble(status.ensemble_id, runs, self._transport, self._executable)
 
     def open_ensemble(
@@ -131,7 +131,7 @@ class Client:
             "id_prefix": id_prefix,
             "name": name,
             "owner": owner,
-            "state": state if state is None or isinstance(state, str) else ",".join(state),
+            "state": None if state is None else format_states(state),
             "ensemble": ensemble,
             "order": "newest" if newest_first else None,
         }

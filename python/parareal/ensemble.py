@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import math
 import os
 import time
@@ -34,11 +35,36 @@ def read_ensemble_status(transport: Transport, name_or_id: str) -> EnsembleStatu
     return EnsembleStatus.parse_json(transport.request_json("GET", target))
 
 
+class _MissingMember(Run):
+    """Keeps the index of a member without a run. Every use of it raises RefusedError."""
+
+    def __init__(self, member_index: int) -> None:
+        self._member_index = member_index
+
+    def __repr__(self) -> str:
+        return f"<missing member {self._member_index}>"
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("__") or name == "_member_index":  # As pickle looks up.
+            raise AttributeError(name)
+        raise RefusedError(f"member_index={self._member_index} was deleted, or never submitted")
+
+
+def list_member_runs(status: EnsembleStatus, get_run: Callable[[str], Run]) -> list[Run]:
+    """Returns one element for each member index."""
+    runs: list[Run] = [_MissingMember(index) for index in range(status.member_count)]
+    for member in status.members:
+        assert member.ensemble is not None
+        runs[member.ensemble.member_index] = get_run(member.run_id)
+    return runs
+
+
 class Ensemble(list[Run]):
     """A handle from `Client.submit_ensemble` or `Client.get_ensemble`.
 
     As a list, it has the members' runs in member order. Each method that reads the ensemble's
-    status replaces a retried member by its retry.
+    status replaces a retried member by its retry. A deleted member keeps its index, and raises
+    RefusedError when it is used.
     """
 
     def __init__(
@@ -64,11 +90,8 @@ class Ensemble(list[Run]):
 
     def get_status(self) -> EnsembleStatus:
         status = read_ensemble_status(self._transport, self.ensemble_id)
-        runs = {run.run_id: run for run in self}
-        self[:] = [
-            runs.get(member.run_id) or Run(member.run_id, self._transport, self._executable)
-            for member in status.members
-        ]
+        runs = {run.run_id: run for run in self if not isinstance(run, _MissingMember)}
+        self[:] = list_member_runs(status, lambda run_id: runs.get(run_id) or self._get_run(run_id))
         return status
 
     def wait_until_ended(self, *, timeout_s: float | None = None) -> EnsembleStatus:
@@ -102,9 +125,11 @@ class Ensemble(list[Run]):
 
     def cancel(self) -> EnsembleStatus:
         """Members that have ended keep their outcomes."""
+        # With the IDs, an attempt that a node executes late cannot cancel a later retry.
+        body = json.dumps({"run_ids": self._list_run_ids()}).encode()
         target = f"/v1/ensembles/{self.ensemble_id}/cancel"
         return EnsembleStatus.parse_json(
-            self._transport.request_json("POST", target, extra_timeout_s=_CANCEL_TIMEOUT_S)
+            self._transport.request_json("POST", target, body, extra_timeout_s=_CANCEL_TIMEOUT_S)
         )
 
     def update(self, **values: Any) -> None:
@@ -125,11 +150,7 @@ class Ensemble(list[Run]):
 
     def delete(self) -> None:
         """Deletes all members' runs permanently, with those that were retried."""
-        target = f"/v1/runs?brief=1&ensemble={self.ensemble_id}"
-        runs = [
-            Run(run["run_id"], self._transport, self._executable)
-            for run in self._transport.request_json("GET", target)["runs"]
-        ]
+        runs = map(self._get_run, self._list_run_ids())
         with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as executor:
             list(executor.map(Run.delete, runs))
 
@@ -148,7 +169,22 @@ class Ensemble(list[Run]):
         """Calls `fetch_netcdf`, and opens the file with xarray, which reads it lazily."""
         from parareal import _datasets  # Its imports are optional, and checked before the download.
 
-        return _datasets.open_dataset(self.fetch_netcdf(path, **options))
+        return _datasets.open_dataset(
+            path, lambda: self.fetch_netcdf(path, **options), "ensemble_id", self.ensemble_id
+        )
+
+    def _get_run(self, run_id: str) -> Run:
+        return Run(run_id, self._transport, self._executable)
+
+    def _list_run_ids(self) -> list[str]:
+        """Includes the retried runs. As in the status, the first run's owner has the ensemble."""
+        target = f"/v1/runs?brief=1&ensemble={self.ensemble_id}"
+        runs = [
+            run
+            for run in self._transport.request_json("GET", target)["runs"]
+            if run["ensemble"]["ensemble_id"] == self.ensemble_id
+        ]
+        return [run["run_id"] for run in runs if run["owner"] == runs[0]["owner"]]
 
     def _apply_operation(
         self, operation: Callable[[Run], Answer], states: tuple[str, ...] | None = None
@@ -157,8 +193,8 @@ class Ensemble(list[Run]):
         members = self.get_status().members
         with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as executor:
             futures = [
-                executor.submit(operation, run)
-                for run, member in zip(self, members, strict=True)
+                executor.submit(operation, self._get_run(member.run_id))
+                for member in members
                 if states is None or member.state in states
             ]
         return [future.result() for future in futures]

@@ -8,7 +8,7 @@ import math
 import os
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
@@ -39,11 +39,22 @@ Series = Literal["means", "snapshots", "states"]
 Region = Mapping[str, float | Sequence[float]]
 
 
+def format_states(states: str | Iterable[str]) -> str:
+    return states if isinstance(states, str) else ",".join(states)
+
+
+def _format_condition(states: str | Iterable[str] | None) -> str:
+    return "" if states is None else f"?expected_state={quote(format_states(states), safe='')}"
+
+
 def _format_region(region: Region) -> str:
-    return ",".join(
-        f"{name}={':'.join(map(str, limits)) if isinstance(limits, Sequence) else limits}"
-        for name, limits in region.items()
-    )
+    def format_limits(limits: float | Sequence[float]) -> str:
+        # A string is a sequence too, of its digits.
+        if isinstance(limits, Sequence) and not isinstance(limits, str | bytes):
+            return ":".join(map(str, limits))
+        return str(limits)
+
+    return ",".join(f"{name}={format_limits(limits)}" for name, limits in region.items())
 
 
 def format_fetch_options(
@@ -314,7 +325,8 @@ class Run:
         from parareal import _datasets  # Its imports are optional, and checked before the download.
 
         return _datasets.open_dataset(
-            self.fetch_netcdf(
+            path,
+            lambda: self.fetch_netcdf(
                 path,
                 step=step,
                 every=every,
@@ -325,7 +337,9 @@ class Run:
                 chain=chain,
                 chain_from=chain_from,
                 unverified=unverified,
-            )
+            ),
+            "run_id",
+            self.run_id,
         )
 
     def update(
@@ -334,8 +348,14 @@ class Run:
         priority: Priority | None = None,
         deadline: Deadline | Literal["none"] | None = None,
         retention_days: float | Literal["none"] | None = None,
+        expected_state: str | Iterable[str] | None = None,
     ) -> RunStatus:
-        """Changes the given job keys durably. "none" removes a deadline or a retention period."""
+        """Changes the given job keys durably. "none" removes a deadline or a retention period.
+
+        With `expected_state`, which is as `state` in `Client.list_runs`, a run in any other state
+        stays unchanged, and RefusedError is raised. That also holds for `hold`, `release`, `cancel`
+        and `delete`.
+        """
         values = {
             "priority": priority,
             "deadline": format_deadline(deadline),
@@ -346,14 +366,20 @@ class Run:
             for key, value in values.items()
             if value is not None
         }
-        return self._change_control("PATCH", self._target, change)
+        return self._change_control(
+            "PATCH", self._target + _format_condition(expected_state), change
+        )
 
-    def hold(self) -> RunStatus:
+    def hold(self, *, expected_state: str | Iterable[str] | None = None) -> RunStatus:
         """Frees the run's slots until `release`, and keeps its saved slices."""
-        return self._change_control("POST", f"{self._target}/hold", {})
+        return self._change_control(
+            "POST", f"{self._target}/hold{_format_condition(expected_state)}", {}
+        )
 
-    def release(self) -> RunStatus:
-        return self._change_control("POST", f"{self._target}/release", {})
+    def release(self, *, expected_state: str | Iterable[str] | None = None) -> RunStatus:
+        return self._change_control(
+            "POST", f"{self._target}/release{_format_condition(expected_state)}", {}
+        )
 
     def retry(self, *, request_id: str | None = None) -> Run:
         """Returns a new run of this failed or cancelled one, which reuses its saved slices.
@@ -361,6 +387,12 @@ class Run:
         The continuations that waited for this run are requeued too. Repeating the call returns the
         same run, unless `request_id` differs.
         """
+        # A delayed request that another node has refused could restart a run that ends later.
+        status = self._find_status()
+        if status is not None and status.state not in FINAL_STATES:
+            raise RefusedError(
+                f"run_id={self.run_id} has not ended; expected a failed or cancelled run"
+            )
         body = json.dumps({} if request_id is None else {"request_id": request_id}).encode()
         answer = self._transport.request_json(
             "POST", f"{self._target}/retry", body, extra_timeout_s=_RETRY_TIMEOUT_S
@@ -369,21 +401,26 @@ class Run:
             warn_caller(message, SubmissionWarning)
         return Run(answer["run_id"], self._transport, self._executable)
 
-    def cancel(self) -> RunStatus:
+    def cancel(self, *, expected_state: str | Iterable[str] | None = None) -> RunStatus:
         """Returns the outcome, which is not "cancelled" if the run had already ended."""
         # A delayed request for an unknown run could cancel one that is submitted later.
         self.get_status()
-        return RunStatus.parse_json(self._transport.request_json("POST", f"{self._target}/cancel"))
+        target = f"{self._target}/cancel{_format_condition(expected_state)}"
+        return RunStatus.parse_json(self._transport.request_json("POST", target))
 
-    def delete(self) -> None:
+    def delete(self, *, expected_state: str | Iterable[str] | None = None) -> None:
         """Cancels the run if it is active, and removes its data permanently."""
+        if self._find_status() is not None:  # As in `cancel`.
+            self._transport.request_json("DELETE", self._target + _format_condition(expected_state))
+
+    def _find_status(self) -> RunStatus | None:
+        """Returns None if the run was deleted."""
         try:
-            self.get_status()  # As in `cancel`.
+            return self.get_status()
         except RefusedError as error:
             if str(error).endswith("was deleted"):
-                return
+                return None
             raise
-        self._transport.request_json("DELETE", self._target)
 
     def _keeps_state(self, accepted_slice: AcceptedSlice) -> bool:
         end_index = accepted_slice.slice_index + 1

@@ -51,8 +51,11 @@ void authorize_request(Backend& backend, Access access, std::string_view operati
   const Principal principal = request.principal;
   if (const auto checked = principal.check_role(get_required_role(access), operation); !checked)
     return callback(checked.error());
-  if (access != Access::kOwner || principal.role == pb::TOKEN_ROLE_OPERATOR)
+  // A compute node repeats a request, so every role's change of a data set must have its ID.
+  if (access != Access::kOwner || (principal.role == pb::TOKEN_ROLE_OPERATOR &&
+                                   !request.path_parameters.contains("data_set"))) {
     return callback(std::move(request));
+  }
   if (request.path_parameters.contains("run_id")) return authorize_run(backend, request, callback);
   if (!request.path_parameters.contains("data_set"))
     return callback(principal.check_role(pb::TOKEN_ROLE_OPERATOR, operation).error());
@@ -77,7 +80,11 @@ void authorize_data_set(Backend& backend, const Principal& principal, const std:
         data_set.has_access_token()
             ? principal.check_role(pb::TOKEN_ROLE_OPERATOR, "a change of a token")
             : principal.check_owner(data_set.owner(), fmt::format("data set {:?}", key));
-    callback(checked ? Result<std::string>((*record)->run_id()) : checked.error());
+    if (!checked) return callback(checked.error());
+    // Only a revocation waits for the token's leases.
+    if (data_set.has_access_token())
+      return callback(make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", key));
+    callback((*record)->run_id());
   });
 }
 

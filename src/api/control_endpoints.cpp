@@ -13,11 +13,13 @@ using nlohmann::json;
 
 constexpr int64_t kMaxControlVersion = int64_t{1} << 53;
 
-void send_update(Service& service, const std::string& run_id, const pb::RunControl& change,
-                 const Responder& respond, const DeadlineVerdict& verdict = {}) {
+void send_update(Service& service, const std::string& run_id, const StateNames& expected_states,
+                 const pb::RunControl& change, const Responder& respond,
+                 const DeadlineVerdict& verdict = {}) {
   pb::ClientRequest request;
   request.mutable_update_run()->set_run_id(run_id);
   *request.mutable_update_run()->mutable_control() = change;
+  *request.mutable_update_run()->mutable_expected_states() = expected_states;
   if (change.has_deadline_at_ms()) {
     request.mutable_update_run()->mutable_control()->set_is_deadline_infeasible(
         verdict.is_infeasible);
@@ -35,6 +37,8 @@ Result<void> change_control(Service& service, const Request& request, JsonReader
                             pb::RunControl change, const Responder& respond) {
   const Result<std::string> run_id = get_run_id(request);
   RETURN_IF_ERROR(run_id);
+  const Result<StateNames> expected_states = read_expected_states(request);
+  RETURN_IF_ERROR(expected_states);
   const int64_t version = reader.get_integer("expected_control_version", 0, kMaxControlVersion, -1);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -44,22 +48,23 @@ Result<void> change_control(Service& service, const Request& request, JsonReader
   }
   if (version >= 0 && change.deadline_at_ms() == 0) {
     change.set_version(version);
-    send_update(service, *run_id, change, respond);
+    send_update(service, *run_id, *expected_states, change, respond);
     return {};
   }
   pb::ClientRequest query;
   query.mutable_get_run()->set_run_id(*run_id);
   query.mutable_get_run()->set_include_job(change.deadline_at_ms() > 0);
-  const auto handle_run = [&service, change, version, respond](const pb::ClientResponse& answer) {
+  const auto handle_run = [&service, expected_states, change, version,
+                           respond](const pb::ClientResponse& answer) {
     const pb::RunStatus& run = answer.run();
     pb::RunControl versioned_change = change;
     versioned_change.set_version(version >= 0 ? version : run.control().version());
     ForecastInput input{run.job(), run.run_id(), run.accepted_count(), run.work_ratio()};
     input.job.set_priority(change.has_priority() ? change.priority() : run.priority());
     input.job.set_deadline_at_ms(is_active(run) ? change.deadline_at_ms() : 0);
-    admit_deadline(
-        service.workload, input,
-        std::bind_front(send_update, std::ref(service), run.run_id(), versioned_change, respond));
+    admit_deadline(service.workload, input,
+                   std::bind_front(send_update, std::ref(service), run.run_id(), *expected_states,
+                                   versioned_change, respond));
   };
   send_node_request(service.backend, query,
                     forward_errors<pb::ClientResponse>(respond, handle_run));

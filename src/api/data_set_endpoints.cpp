@@ -3,10 +3,13 @@
 
 #include "api/authorization.h"
 #include "api/endpoints.h"
+#include "api/limits.h"
 #include "common/data_set_limits.h"
 #include "common/limits.h"
+#include "common/random_hex.h"
 #include "job/data_set_name.h"
 #include "job/json_reader.h"
+#include "protocol/core/hashing.h"
 
 namespace parareal::api {
 namespace {
@@ -201,6 +204,10 @@ Result<void> open_data_set(Service& service, const Request& request, const Respo
   options.set_copy_count(
       static_cast<int>(reader.get_integer("copies", kMinPartCopyCount, kMaxPartCopyCount, 0)));
   options.set_is_temporary(reader.get_boolean("temporary", false));
+  const std::string request_id =
+      reader.get_text("request_id", kMaxRequestIdSizeBytes, generate_random_hex(kDigestSizeBytes));
+  if (request_id.empty()) reader.refuse_value("request_id", "a non-empty string");
+  options.set_import_id(compute_hash(request_id));
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   RETURN_IF_ERROR(check_data_set_name(node_request.data_set().name()));

@@ -53,6 +53,9 @@ bool is_token(const pb::RunStatus& record);
 Endpoint get_registered_model, attach_model;
 // list_endpoint.cpp
 Endpoint list_runs;
+using StateNames = google::protobuf::RepeatedPtrField<std::string>;
+// Reads the query of a change of a run, whose only parameter is expected_state.
+Result<StateNames> read_expected_states(const Request& request);
 // run_endpoints.cpp
 Endpoint get_run, cancel_run, delete_run, list_slices, download_blob;
 Result<std::string> get_run_id(const Request& request);

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
+#include <set>
 
 #include "api/endpoints.h"
 #include "api/request_queue.h"
@@ -88,6 +90,11 @@ void load_ensembles(Service& service, const pb::ClientRequest::ListRuns& options
 }
 
 void load_ensemble(Service& service, const std::string& key, const Callback<Ensemble>& callback) {
+  // An empty filter matches every run.
+  if (key.empty()) {
+    return callback(
+        Error{ErrorCode::kInvalidArgument, "the ensemble's name is empty; expected a name or ID"});
+  }
   pb::ClientRequest::ListRuns options;
   options.mutable_filter()->set_ensemble(key);
   load_ensembles(service, options, [key, callback](Result<std::vector<Ensemble>> ensembles) {
@@ -108,7 +115,25 @@ void load_ensemble(Service& service, const std::string& key, const Callback<Ense
   });
 }
 
-void cancel_members(Service& service, Ensemble given_ensemble, const Responder& respond) {
+// Empty if the request selects all members.
+using RunIdSelection = std::optional<std::set<std::string>>;
+
+Result<RunIdSelection> parse_run_ids(const std::string& text) {
+  const Result<json> body = text.empty() ? json::object() : parse_json(text);
+  RETURN_IF_ERROR(body);
+  JsonReader reader(*body, "the request body");
+  const json* run_ids = reader.get_value("run_ids");
+  if (run_ids != nullptr &&
+      !(run_ids->is_array() && std::ranges::all_of(*run_ids, &json::is_string)))
+    reader.refuse_value("run_ids", "an array of run IDs");
+  reader.refuse_unread_keys();
+  RETURN_IF_ERROR(reader.get_result());
+  return run_ids == nullptr ? RunIdSelection()
+                            : RunIdSelection(run_ids->get<std::set<std::string>>());
+}
+
+void cancel_members(Service& service, Ensemble given_ensemble, const RunIdSelection& run_ids,
+                    const Responder& respond) {
   const auto ensemble = std::make_shared<Ensemble>(std::move(given_ensemble));
   const auto queue =
       std::make_shared<RequestQueue>([ensemble, respond](const Result<void>& outcome) {
@@ -117,6 +142,7 @@ void cancel_members(Service& service, Ensemble given_ensemble, const Responder& 
       });
   for (pb::RunStatus& run : ensemble->runs) {
     if (!is_active(run) && !run.is_unavailable()) continue;
+    if (run_ids && !run_ids->contains(run.run_id())) continue;
     queue->add_step([&service, &run](const RequestQueue::Completion& complete) {
       pb::ClientRequest request;
       request.mutable_cancel_run()->set_run_id(run.run_id());
@@ -165,12 +191,14 @@ Result<void> get_ensemble(Service& service, const Request& request, const Respon
 }
 
 Result<void> cancel_ensemble(Service& service, const Request& request, const Responder& respond) {
-  const auto handle_ensemble = [&service, principal = request.principal,
+  const Result<RunIdSelection> run_ids = parse_run_ids(request.body);
+  RETURN_IF_ERROR(run_ids);
+  const auto handle_ensemble = [&service, principal = request.principal, run_ids,
                                 respond](Ensemble ensemble) {
     const Result<void> checked =
         principal.check_owner(ensemble.runs.front().owner(), "the ensemble");
     if (!checked) return respond(checked.error());
-    cancel_members(service, std::move(ensemble), respond);
+    cancel_members(service, std::move(ensemble), *run_ids, respond);
   };
   load_ensemble(service, request.path_parameters.at("ensemble"),
                 forward_errors<Ensemble>(respond, handle_ensemble));

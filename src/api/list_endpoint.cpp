@@ -27,6 +27,19 @@ std::string read_id_prefix(JsonReader& query, const std::string& key) {
   return prefix;
 }
 
+StateNames read_states(JsonReader& query, const std::string& key) {
+  if (query.get_value(key) == nullptr) return {};
+  std::vector<std::string> states;
+  boost::split(states, boost::to_lower_copy(query.get_text(key, kMaxFilterSizeBytes)),
+               boost::is_any_of(","));
+  for (const std::string& state : states) {
+    if (std::ranges::count(kRunStateNames, state) > 0) continue;
+    query.refuse_value(key, fmt::format("one or more of {}, separated by commas",
+                                        fmt::join(kRunStateNames, ", ")));
+  }
+  return {states.begin(), states.end()};
+}
+
 pb::RunFilter read_filter(JsonReader& query) {
   pb::RunFilter filter;
   filter.set_run_id_prefix(read_id_prefix(query, "id_prefix"));
@@ -35,20 +48,9 @@ pb::RunFilter read_filter(JsonReader& query) {
   filter.set_ensemble(query.get_text("ensemble", kMaxFilterSizeBytes, ""));
   if (query.get_value("owner") != nullptr)
     filter.set_owner(query.get_text("owner", kMaxFilterSizeBytes));
-  if (query.get_value("state") != nullptr) {
-    std::vector<std::string> states;
-    boost::split(states, boost::to_lower_copy(query.get_text("state", kMaxFilterSizeBytes)),
-                 boost::is_any_of(","));
-    for (std::string& state : states) {
-      if (std::ranges::count(kRunStateNames, state) == 0) {
-        query.refuse_value("state", fmt::format("one or more of {}, separated by commas",
-                                                fmt::join(kRunStateNames, ", ")));
-      }
-      filter.add_states(std::move(state));
-    }
-  }
+  *filter.mutable_states() = read_states(query, "state");
   // An empty pattern from an unset variable must not select every run for deletion.
-  for (const char* key : {"id_prefix", "predecessor", "name", "ensemble"}) {
+  for (const char* key : {"id_prefix", "predecessor", "name", "owner", "ensemble"}) {
     if (const json* value = query.get_value(key); value != nullptr && *value == json(""))
       query.refuse_value(key, "a non-empty string");
   }
@@ -119,6 +121,14 @@ void add_inherited_errors(Service& service, const std::shared_ptr<pb::ClientResp
 }
 
 }  // namespace
+
+Result<StateNames> read_expected_states(const Request& request) {
+  JsonReader query(request.query_parameters, "the query");
+  StateNames states = read_states(query, "expected_state");
+  query.refuse_unread_keys();
+  RETURN_IF_ERROR(query.get_result());
+  return states;
+}
 
 Result<void> list_runs(Service& service, const Request& request, const Responder& respond) {
   const Result<pb::ClientRequest::ListRuns> options = parse_list_options(request);

@@ -187,8 +187,11 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
 Result<void> cancel_run(Service& service, const Request& request, const Responder& respond) {
   const Result<std::string> run_id = get_run_id(request);
   RETURN_IF_ERROR(run_id);
+  const Result<StateNames> expected_states = read_expected_states(request);
+  RETURN_IF_ERROR(expected_states);
   pb::ClientRequest node_request;
   node_request.mutable_cancel_run()->set_run_id(*run_id);
+  *node_request.mutable_cancel_run()->mutable_expected_states() = *expected_states;
   const auto handle_answer = [&service, respond](const pb::ClientResponse& answer) {
     respond_with_run(service, answer.run(), json::object(), respond);
   };
@@ -200,8 +203,11 @@ Result<void> cancel_run(Service& service, const Request& request, const Responde
 Result<void> delete_run(Service& service, const Request& request, const Responder& respond) {
   const Result<std::string> run_id = get_run_id(request);
   RETURN_IF_ERROR(run_id);
+  const Result<StateNames> expected_states = read_expected_states(request);
+  RETURN_IF_ERROR(expected_states);
   pb::ClientRequest node_request;
   node_request.mutable_delete_run()->set_run_id(*run_id);
+  *node_request.mutable_delete_run()->mutable_expected_states() = *expected_states;
   const auto handle_answer = [run_id = *run_id, respond](const pb::ClientResponse&) {
     respond(make_json_response({{"run_id", run_id}, {"deleted", true}}));
   };

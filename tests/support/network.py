@@ -37,6 +37,12 @@ class OutageHandler(BaseHTTPRequestHandler):
     def do_PUT(self):
         self.do_GET()
 
+    def do_PATCH(self):
+        self.do_GET()
+
+    def do_DELETE(self):
+        self.do_GET()
+
 
 @contextlib.contextmanager
 def start_proxy(cluster, directory, is_unavailable):

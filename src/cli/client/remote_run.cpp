@@ -151,10 +151,14 @@ Result<std::string> RemoteRun::download_bytes(const Digest& digest) const {
   return client_->download_blob(get_target(), digest);
 }
 
+void RemoteRun::set_expected_states(const std::string& states) {
+  condition_query_ = "?expected_state=" + escape_url_component(states);
+}
+
 Result<nlohmann::json> RemoteRun::cancel() const {
   // A delayed request for an unknown run could cancel one that is submitted later.
   RETURN_IF_ERROR(get_status());
-  return client_->call("POST", get_target() + "/cancel");
+  return client_->call("POST", get_target() + "/cancel" + condition_query_);
 }
 
 Result<nlohmann::json> RemoteRun::change_control(const std::string& method,
@@ -164,7 +168,7 @@ Result<nlohmann::json> RemoteRun::change_control(const std::string& method,
   const Result<nlohmann::json> status = get_status();
   RETURN_IF_ERROR(status);
   body["expected_control_version"] = status->at("control_version");
-  return client_->call(method, target, body);
+  return client_->call(method, target + condition_query_, body);
 }
 
 Result<nlohmann::json> RemoteRun::update(nlohmann::json change) const {
@@ -177,6 +181,14 @@ Result<nlohmann::json> RemoteRun::set_hold(bool is_held) const {
 }
 
 Result<nlohmann::json> RemoteRun::retry(const std::optional<std::string>& request_id) const {
+  // A delayed request that was refused on another node could restart a run that is cancelled later.
+  // The retry of a deleted run is still returned.
+  const Result<nlohmann::json> status = get_status();
+  if (!status && !status.error().message.ends_with("was deleted")) return status.error();
+  if (status && !is_final_state(status->at("state").get<std::string>())) {
+    return make_error(ErrorCode::kConflict,
+                      "run_id={} has not ended; expected a failed or cancelled run", run_id_);
+  }
   nlohmann::json body = nlohmann::json::object();
   if (request_id) body["request_id"] = *request_id;
   return client_->call("POST", get_target() + "/retry", body);
@@ -185,7 +197,7 @@ Result<nlohmann::json> RemoteRun::retry(const std::optional<std::string>& reques
 Result<void> RemoteRun::remove() const {
   // An attempt without an answer may have deleted the run, so its existence is checked first.
   RETURN_IF_ERROR(get_status());
-  const Result<nlohmann::json> response = client_->call("DELETE", get_target());
+  const Result<nlohmann::json> response = client_->call("DELETE", get_target() + condition_query_);
   if (!response && response.error().code != ErrorCode::kNotFound) return response.error();
   return {};
 }

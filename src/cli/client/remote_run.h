@@ -60,6 +60,10 @@ class RemoteRun {
   // As download_blob, for a blob of unknown size.
   Result<std::string> download_bytes(const Digest& digest) const;
 
+  // cancel, update, set_hold and remove then fail with kConflict, and change nothing, unless the
+  // run has one of `states`, which are separated by commas.
+  void set_expected_states(const std::string& states);
+
   // Returns the status with the outcome that won.
   Result<nlohmann::json> cancel() const;
   // `change` has the keys of PATCH /v1/runs/ID. Returns the status.
@@ -79,6 +83,7 @@ class RemoteRun {
 
   ClusterClient* client_;
   std::string run_id_;
+  std::string condition_query_;  // Empty, or begins with '?'.
 };
 
 }  // namespace parareal::cli

@@ -17,6 +17,7 @@ constexpr size_t kRunIdLength = 16;
 constexpr size_t kMinPrefixLength = 4;
 constexpr size_t kMaxNamedRunCount = 5;
 constexpr size_t kPageSize = 1000;
+constexpr std::string_view kEmptySelectionMessage = "no run matches the selection";
 
 // Appends the matching runs in the order of submission.
 Result<void> append_runs(ClusterClient& client, const std::string& query,
@@ -36,17 +37,6 @@ Result<void> append_runs(ClusterClient& client, const std::string& query,
   } while (!cursor.empty() && remaining_count > 0);
   if (newest_count) std::reverse(runs.begin() + first_index, runs.end());
   return {};
-}
-
-// A command must not change an earlier study that has the same name.
-Result<void> check_single_ensemble(const json& runs, const std::string& key) {
-  std::set<std::string> ids;
-  for (const json& run : runs) ids.insert(run.at("ensemble").at("ensemble_id").get<std::string>());
-  if (ids.size() <= 1) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} ensembles have the name {:?}; expected one of their IDs, as `parareal list "
-                    "--ensembles` prints them",
-                    ids.size(), key);
 }
 
 }  // namespace
@@ -106,6 +96,26 @@ Result<std::vector<std::string>> RunSelector::resolve_ids(ClusterClient& client)
   return run_ids;
 }
 
+Result<void> RunSelector::resolve_ensemble(ClusterClient& client) {
+  RunSelector members;
+  members.ensemble_ = ensemble_;
+  members.owner_ = owner_;
+  const Result<json> runs = members.list_runs(client, {.is_brief = true, .newest_count = {}});
+  RETURN_IF_ERROR(runs);
+  std::set<std::pair<std::string, std::string>> ids_and_owners;
+  for (const json& run : *runs)
+    ids_and_owners.emplace(run.at("ensemble").at("ensemble_id"), run.value("owner", ""));
+  if (ids_and_owners.empty()) return make_error(ErrorCode::kNotFound, kEmptySelectionMessage);
+  if (ids_and_owners.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} ensembles have the name {:?}; expected one of their IDs, or --owner, as "
+                      "`parareal list --ensembles` prints them",
+                      ids_and_owners.size(), *ensemble_);
+  }
+  ensemble_ = ids_and_owners.begin()->first;
+  return {};
+}
+
 Result<json> RunSelector::list_runs(ClusterClient& client, const ListOptions& options) const {
   const Result<std::vector<std::string>> run_ids = resolve_ids(client);
   RETURN_IF_ERROR(run_ids);
@@ -125,9 +135,11 @@ Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& clie
                       "no run is selected; expected RUN, --name, --owner, --state or --ensemble");
   }
   if (!has_filter()) return resolve_ids(client);
-  Result<json> runs = list_runs(client, {.is_brief = true, .newest_count = {}});
+  // The other options must not narrow an ambiguous name to an earlier study.
+  RunSelector resolved = *this;
+  if (ensemble_ && id_prefixes_.empty()) RETURN_IF_ERROR(resolved.resolve_ensemble(client));
+  Result<json> runs = resolved.list_runs(client, {.is_brief = true, .newest_count = {}});
   RETURN_IF_ERROR(runs);
-  if (ensemble_) RETURN_IF_ERROR(check_single_ensemble(*runs, *ensemble_));
   if (ensemble_) {
     std::ranges::stable_sort(runs->get_ref<json::array_t&>(), {}, [](const json& run) {
       return run.at("ensemble").at("member_index").get<int>();
@@ -141,7 +153,7 @@ Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& clie
   for (const json& run : *runs) {
     if (!retried_ids.contains(run.at("run_id"))) run_ids.push_back(run.at("run_id"));
   }
-  if (run_ids.empty()) return make_error(ErrorCode::kNotFound, "no run matches the selection");
+  if (run_ids.empty()) return make_error(ErrorCode::kNotFound, kEmptySelectionMessage);
   return run_ids;
 }
 

@@ -17,6 +17,7 @@ class RunSelector {
   void add_options(Command& command);
 
   bool is_empty() const { return id_prefixes_.empty() && !has_filter(); }
+  const std::optional<std::string>& get_states() const { return states_; }
 
   struct ListOptions {
     bool is_brief = false;  // As in GET /v1/runs.
@@ -37,6 +38,8 @@ class RunSelector {
   bool has_filter() const { return name_glob_ || owner_ || states_ || ensemble_; }
   std::string format_query() const;
   Result<std::vector<std::string>> resolve_ids(ClusterClient& client) const;
+  // Replaces `ensemble_` by the ID of the only ensemble that has that name or ID, and any `owner_`.
+  Result<void> resolve_ensemble(ClusterClient& client);
 
   std::vector<std::string> id_prefixes_;
   std::optional<std::string> name_glob_;

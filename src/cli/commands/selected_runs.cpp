@@ -28,8 +28,10 @@ Result<ExitCode> SelectedRuns::apply_operation(const Operation& operation, const
   const auto apply_to_run = [&](int index) -> Result<void> {
     const auto& answer = answers[index];
     if (answer && (*answer || answer->error().code != ErrorCode::kConflict)) return {};
-    const Result<RemoteRun> run = RemoteRun::create(**client, (*run_ids)[index]);
+    Result<RemoteRun> run = RemoteRun::create(**client, (*run_ids)[index]);
     RETURN_IF_ERROR(run);
+    // The state is the only selected property that can have changed since the list.
+    if (selector.get_states()) run->set_expected_states(*selector.get_states());
     answers[index] = operation(*run);
     return {};
   };

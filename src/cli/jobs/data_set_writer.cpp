@@ -2,6 +2,7 @@
 
 #include "cli/client/remote_data_set.h"
 #include "common/data_set_limits.h"
+#include "common/random_hex.h"
 
 namespace parareal::cli {
 namespace {
@@ -20,6 +21,7 @@ json format_blob(const Digest& digest, size_t size_bytes) {
 Result<void> DataSetWriter::open_data_set() {
   json body{
       {"name", options_.name}, {"owner", options_.owner}, {"temporary", options_.is_temporary}};
+  body["request_id"] = generate_random_hex(kDigestSizeBytes);
   if (options_.copy_count) body["copies"] = *options_.copy_count;
   const Result<json> status = client_.call("POST", "/v1/data-sets", body);
   RETURN_IF_ERROR(status);

@@ -24,6 +24,15 @@ struct NumberType<std::optional<Number>> {
   using Type = Number;
 };
 
+// CLI11 would expand an operand in brackets to its elements, and [] to none.
+void refuse_bracketed_operands(CLI::App& app, CLI::Option& option) {
+  if (!option.get_positional() || !option.get_allow_extra_args()) return;
+  app.validate_positionals();
+  option.check([](const std::string& text) -> std::string {
+    return text.starts_with('[') && text.ends_with(']') ? "expected separate operands" : "";
+  });
+}
+
 void add_global_flags(CLI::App& app) {
   app.add_flag_callback("--json", enable_json_output, "Print JSON on standard output");
   app.add_flag_callback(
@@ -80,7 +89,7 @@ Command Command::add_command(const std::string& name, const std::string& descrip
 template <typename Value>
 Command& Command::add_required(const std::string& name, Value& target,
                                const std::string& description) {
-  app_.add_option(name, target, description)->required();
+  refuse_bracketed_operands(app_, *app_.add_option(name, target, description)->required());
   return *this;
 }
 
@@ -89,6 +98,7 @@ Command& Command::add_option(const std::string& name, Value& target, const std::
                              const std::string& environment_variable) {
   CLI::Option& option = *app_.add_option(name, target, description)->envname(environment_variable);
   if constexpr (std::is_same_v<Value, std::vector<double>>) option.delimiter(',');
+  refuse_bracketed_operands(app_, option);
   return *this;
 }
 

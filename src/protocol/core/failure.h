@@ -5,6 +5,7 @@
 
 #include "common/result.h"
 #include "protocol/client.pb.h"
+#include "protocol/state.pb.h"
 
 namespace parareal {
 
@@ -43,10 +44,11 @@ inline pb::ClientResponse make_unknown_run_response(const std::string& run_id) {
   return make_error_response(make_error(ErrorCode::kNotFound, "run_id={} is unknown", run_id));
 }
 
-inline pb::ClientResponse make_deleted_run_response(const std::string& run_id) {
-  pb::ClientResponse response =
-      make_error_response(make_error(ErrorCode::kNotFound, "run_id={} was deleted", run_id));
+inline pb::ClientResponse make_deleted_run_response(const pb::RunSummary& tombstone) {
+  pb::ClientResponse response = make_error_response(
+      make_error(ErrorCode::kNotFound, "run_id={} was deleted", tombstone.run_id()));
   response.set_is_run_deleted(true);
+  response.set_deleted_import_id(tombstone.deleted_import_id());
   return response;
 }
 

@@ -13,6 +13,10 @@ constexpr Intervals kRetentionTime{60};
 // An ended run may be deleted, or get other holders.
 constexpr Intervals kEndedRunLookupPeriod{10};
 
+bool awaits_predecessor(const pb::RunSummary& summary) {
+  return is_active(summary) && summary.index_entry().awaits_predecessor();
+}
+
 }  // namespace
 
 bool is_active(const pb::RunSummary& summary) {
@@ -40,6 +44,8 @@ Catalog::Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredS
     if (has_ended(summary.run_id())) return;
     active_run_ids_.insert(summary.run_id());
     active_storage_bytes_ += summary.storage_bytes();
+    if (awaits_predecessor(summary))
+      awaited_run_ids_.insert(summary.index_entry().predecessor_run_id());
     if (!summary.awaits_start()) active_table_.restore(summary.run_id(), summary);
   });
 }
@@ -94,6 +100,10 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
                               known->control().version() == summary.control().version();
   if (known && is_active(*known)) active_storage_bytes_ -= known->storage_bytes();
   if (is_active(summary)) active_storage_bytes_ += summary.storage_bytes();
+  if (known && awaits_predecessor(*known))
+    awaited_run_ids_.extract(known->index_entry().predecessor_run_id());
+  if (awaits_predecessor(summary))
+    awaited_run_ids_.insert(summary.index_entry().predecessor_run_id());
   table_.put(summary.run_id(), summary, is_rumor);
   if (is_active(summary) && !summary.awaits_start()) {
     active_table_.restore(summary.run_id(), summary);

@@ -44,6 +44,10 @@ class Catalog {
   int get_thinned_slice_count(const std::string& run_id) const;
   // Whether the run has ended or awaits its start. Its record then needs no ticks.
   bool is_dormant(const std::string& run_id) const;
+  // Whether an active run has yet to take this run's final state. Only for a storage node.
+  bool has_awaiting_continuation(const std::string& run_id) const {
+    return awaited_run_ids_.contains(run_id);
+  }
   // The sum of storage_bytes over the runs that have not ended.
   int64_t get_active_storage_bytes() const { return active_storage_bytes_; }
   // The runs that have not ended.
@@ -85,6 +89,7 @@ class Catalog {
   std::map<std::string, Retention> retentions_;  // By run ID.
   std::vector<ExpiryListener> expiry_listeners_;
   std::set<std::string> active_run_ids_;
+  std::multiset<std::string> awaited_run_ids_;  // One for each run that awaits its predecessor.
   int64_t active_storage_bytes_ = 0;
   std::vector<Listener> listeners_;
   std::vector<Listener> summary_listeners_;

@@ -1,9 +1,8 @@
 #include "protocol/queue/index_entry.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
+#include "common/glob.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/membership/run_control.h"
 
@@ -83,8 +82,7 @@ bool matches_filter(const pb::RunFilter& filter, const std::string& run_id,
           filter.ensemble() == entry.ensemble().ensemble_name()) &&
          (filter.predecessor_run_id().empty() ||
           filter.predecessor_run_id() == entry.predecessor_run_id()) &&
-         (filter.name_glob().empty() ||
-          fnmatch(filter.name_glob().c_str(), entry.name().c_str(), 0) == 0);
+         (filter.name_glob().empty() || matches_glob(filter.name_glob(), entry.name()));
 }
 
 bool matches_state(const pb::RunFilter& filter, std::string_view state_name) {

@@ -1,6 +1,7 @@
 #include "protocol/record/record_replica.h"
 
 #include <algorithm>
+#include <chrono>
 #include <climits>
 
 #include "common/check.h"
@@ -448,7 +449,10 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
   }
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
-  if (period_ms && sync_.has_majority_age(*period_ms)) return set_deleted(value, wall_time_ms);
+  if (period_ms && sync_.has_majority_age(*period_ms) &&
+      !context_.catalog.has_awaiting_continuation(state_.get_run_id())) {
+    return set_deleted(value, wall_time_ms);
+  }
   if (const std::optional<int> count = find_due_thinned_count()) {
     value.mutable_summary()->set_thinned_slice_count(*count);
     return true;
@@ -527,7 +531,12 @@ std::optional<int64_t> RecordReplica::get_retention_period_ms() const {
 std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (!period_ms) return {};
-  return *period_ms - sync_.estimate_majority_age_ms();
+  const int64_t delay_ms = *period_ms - sync_.estimate_majority_age_ms();
+  if (delay_ms > 0 || !context_.catalog.has_awaiting_continuation(state_.get_run_id()))
+    return delay_ms;
+  return std::chrono::ceil<std::chrono::milliseconds>(
+             context_.runtime.get_duration(kPredecessorPollPeriod))
+      .count();
 }
 
 void RecordReplica::check_model_version(bool is_acting) {

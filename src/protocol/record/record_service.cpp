@@ -479,7 +479,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   const Caller caller(message);
   const pb::ClientRequest& request = message.forwarded_request().request();
   if (context_.catalog.is_deleted(message.run_id())) {
-    send_response(caller, make_deleted_run_response(message.run_id()));
+    send_response(caller, make_deleted_run_response(*context_.catalog.find(message.run_id())));
     return;
   }
   RecordReplica* replica = open_replica(message.run_id(), message.forwarded_request().decided());
@@ -496,7 +496,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   const auto answer = [this, replica, caller, request](std::optional<int> saved_count) {
     const pb::RunSummary* published = context_.catalog.find(replica->get_state().get_run_id());
     if (published && published->is_deleted()) {
-      return send_response(caller, make_deleted_run_response(published->run_id()));
+      return send_response(caller, make_deleted_run_response(*published));
     }
     if (published && is_newer_summary(*published, replica->get_state().get_summary())) {
       send_missing_record(caller, published->run_id());
@@ -528,21 +528,10 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   };
   if (request.has_report_delivery())
     replica->set_delivery_report(request.report_delivery().progress());
-  if (request.has_cancel_run()) {
-    replica->decide(
-        [](pb::Register& value, int64_t now_ms) {
-          return set_outcome(value, pb::RUN_STATE_CANCELLED, now_ms);
-        },
-        answer);
-  } else if (request.has_delete_run()) {
-    replica->decide([](pb::Register& value, int64_t now_ms) { return set_deleted(value, now_ms); },
+  if (request.has_cancel_run() || request.has_delete_run() || request.has_update_run()) {
+    replica->decide([request](pb::Register& value,
+                              int64_t now_ms) { return apply_run_request(value, request, now_ms); },
                     answer);
-  } else if (request.has_update_run()) {
-    replica->decide(
-        [request](pb::Register& value, int64_t) {
-          return update_control(value, request.update_run().control());
-        },
-        answer);
   } else if (request.has_data_set() && !request.data_set().has_get()) {
     replica->decide(
         [this, request](pb::Register& value, int64_t now_ms) {
@@ -585,7 +574,7 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
     return make_error_response(make_error(ErrorCode::kUnavailable, "no majority answered"));
   }
   if (state.get_summary().is_deleted()) {
-    return make_deleted_run_response(state.get_run_id());
+    return make_deleted_run_response(state.get_summary());
   }
   if (request.has_data_set())
     return answer_data_set_request(state.get_register(), request.data_set(), context_.catalog);
@@ -597,15 +586,8 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
             ? ""
             : ": its model has other files or libraries"));
   }
-  if (request.has_update_run() &&
-      !has_control_values(state.get_register(), request.update_run().control())) {
-    return make_error_response(make_error(
-        ErrorCode::kConflict,
-        "run_id={} has control_version={}, but the request expects {}; read the run and repeat the "
-        "change if it is still needed",
-        state.get_run_id(), state.get_summary().control().version(),
-        request.update_run().control().version()));
-  }
+  if (const Result<void> checked = check_run_request(state.get_register(), request); !checked)
+    return make_error_response(checked.error());
   pb::ClientResponse response;
   *response.mutable_run() =
       make_run_status(context_.membership, state, *saved_count, request.get_run());

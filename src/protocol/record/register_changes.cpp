@@ -1,13 +1,26 @@
 #include "protocol/record/register_changes.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "protocol/core/hashing.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/membership/run_control.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
+namespace {
+
+Result<void> check_register_state(const pb::Register& value, const pb::ClientRequest& request) {
+  return check_expected_state(value.summary().run_id(),
+                              get_state_name(value.summary(), make_index_entry(value.definition())),
+                              request);
+}
+
+}  // namespace
 
 bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure) {
@@ -110,7 +123,54 @@ bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   if (value.summary().is_deleted()) return false;
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);
   value.mutable_summary()->set_is_deleted(true);
+  const pb::DataSet& data_set = value.definition().data_set();
+  value.mutable_summary()->set_deleted_import_id(data_set.has_access_token()
+                                                     ? compute_import_id(data_set.access_token())
+                                                     : data_set.import_id());
   return true;
+}
+
+bool apply_run_request(pb::Register& value, const pb::ClientRequest& request,
+                       int64_t wall_time_ms) {
+  if (!check_register_state(value, request)) return false;
+  if (request.has_cancel_run()) return set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);
+  if (request.has_delete_run()) return set_deleted(value, wall_time_ms);
+  return request.has_update_run() && update_control(value, request.update_run().control());
+}
+
+Result<void> check_run_request(const pb::Register& value, const pb::ClientRequest& request) {
+  const pb::RunSummary& summary = value.summary();
+  const pb::RunControl& change = request.update_run().control();
+  // An earlier attempt of the request may have changed the state.
+  const bool is_satisfied = request.has_cancel_run()   ? !is_active(summary)
+                            : request.has_update_run() ? has_control_values(value, change)
+                                                       : !request.has_delete_run();
+  if (is_satisfied) return {};
+  RETURN_IF_ERROR(check_register_state(value, request));
+  if (!request.has_update_run()) {
+    return make_error(ErrorCode::kUnavailable, "run_id={} has changed during the request",
+                      summary.run_id());
+  }
+  return make_error(ErrorCode::kConflict,
+                    "run_id={} has control_version={}, but the request expects {}; read the run "
+                    "and repeat the change if it is still needed",
+                    summary.run_id(), summary.control().version(), change.version());
+}
+
+Result<void> check_expected_state(const std::string& run_id, std::string_view state_name,
+                                  const pb::ClientRequest& request) {
+  pb::RunFilter filter;
+  *filter.mutable_states() = request.has_cancel_run()   ? request.cancel_run().expected_states()
+                             : request.has_delete_run() ? request.delete_run().expected_states()
+                                                        : request.update_run().expected_states();
+  if (matches_state(filter, state_name)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "run_id={} is left unchanged, since its state is now {}; expected {}", run_id,
+                    state_name, fmt::join(filter.states(), " or "));
+}
+
+uint64_t compute_import_id(const pb::AccessToken& token) {
+  return compute_hash(token.secret_digest());
 }
 
 }  // namespace parareal

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <string_view>
 
+#include "common/result.h"
 #include "protocol/state.pb.h"
 
 namespace parareal {
@@ -36,5 +39,19 @@ bool update_control(pb::Register& value, const pb::RunControl& change);
 bool has_control_values(const pb::Register& value, const pb::RunControl& change);
 
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
+
+// Applies a request with cancel_run, delete_run or update_run, if the run has an expected state.
+bool apply_run_request(pb::Register& value, const pb::ClientRequest& request, int64_t wall_time_ms);
+
+// `value` is decided and not deleted, and apply_run_request would not change it. Fails with
+// kConflict if the run does not have the outcome for which `request` asks.
+Result<void> check_run_request(const pb::Register& value, const pb::ClientRequest& request);
+
+// Fails with kConflict if `request` has expected_states, and `state_name` matches none of them.
+Result<void> check_expected_state(const std::string& run_id, std::string_view state_name,
+                                  const pb::ClientRequest& request);
+
+// Equal for all Open requests with the token's secret.
+uint64_t compute_import_id(const pb::AccessToken& token);
 
 }  // namespace parareal

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 namespace parareal {
 namespace {
 
@@ -13,6 +15,24 @@ TEST(RegisterChangesTest, FirstOutcomeWins) {
   EXPECT_FALSE(set_deleted(value, 8));
   EXPECT_EQ(value.summary().state(), pb::RUN_STATE_COMPLETE);
   EXPECT_EQ(value.finished_at_ms(), 5);
+}
+
+TEST(RegisterChangesTest, RunInAnUnexpectedStateStaysUnchanged) {
+  std::array<pb::ClientRequest, 3> requests;
+  requests[0].mutable_delete_run()->add_expected_states("queued");
+  requests[1].mutable_cancel_run()->add_expected_states("queued");
+  requests[2].mutable_update_run()->add_expected_states("queued");
+  requests[2].mutable_update_run()->mutable_control()->set_retention_days(1);
+  for (const pb::ClientRequest& request : requests) {
+    pb::Register value;
+    EXPECT_FALSE(apply_run_request(value, request, /*wall_time_ms=*/5));
+    EXPECT_EQ(check_run_request(value, request).error().code, ErrorCode::kConflict);
+    value.mutable_summary()->set_awaits_start(true);
+    EXPECT_TRUE(apply_run_request(value, request, 6));
+    // A repetition succeeds, although the first attempt may have changed the state.
+    EXPECT_FALSE(apply_run_request(value, request, 7));
+    EXPECT_TRUE(value.summary().is_deleted() || check_run_request(value, request));
+  }
 }
 
 TEST(RegisterChangesTest, OnlyQueuedRunIsDequeued) {

@@ -105,8 +105,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
         context_.runtime.get_name())));
   }
   if (context_.runtime.is_compute_node() && needs_storage_node(request))
-    return proxy_request(context_, /*run_id=*/{}, request, std::move(handler),
-                         list_request_blobs(blobs_, request));
+    return proxy_client_request(context_, blobs_, request, std::move(handler));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
       return submit_with_references(

@@ -5,6 +5,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/placement/record_group.h"
 #include "protocol/record/data_set_record.h"
+#include "protocol/record/register_changes.h"
 #include "protocol/requests/record_creation.h"
 
 namespace parareal {
@@ -42,12 +43,30 @@ void create_data_set(NodeContext& context, const std::string& data_set_id,
   create_record(context, std::move(value), request, /*handle_abort=*/[] {}, handler);
 }
 
+// A paused node may execute an Open request after its repetition, and after the deletion.
+Result<void> check_new_import(const pb::ClientRequest& request, uint64_t deleted_import_id) {
+  const pb::DataSetRequest::Open& options = request.data_set().open();
+  if (deleted_import_id == 0 || deleted_import_id != options.import_id()) return {};
+  if (options.has_access_token())
+    return Error{ErrorCode::kConflict,
+                 "the token with this secret was revoked; expected a new one"};
+  return make_error(ErrorCode::kConflict,
+                    "data set {:?} was deleted after this request; expected a new request_id",
+                    request.data_set().name());
+}
+
 void search_generations(NodeContext& context, const pb::ClientRequest& request, int generation,
                         const ResponseHandler& handler) {
   const std::string& name = request.data_set().name();
-  while (context.catalog.is_deleted(compute_data_set_id(name, generation))) ++generation;
+  for (; context.catalog.is_deleted(compute_data_set_id(name, generation)); ++generation) {
+    const pb::RunSummary& tombstone = *context.catalog.find(compute_data_set_id(name, generation));
+    if (const auto checked = check_new_import(request, tombstone.deleted_import_id()); !checked)
+      return handler(make_error_response(checked.error()));
+  }
   const std::string data_set_id = compute_data_set_id(name, generation);
   route_request(context, data_set_id, request, [=, &context](pb::ClientResponse response) {
+    if (const auto checked = check_new_import(request, response.deleted_import_id()); !checked)
+      return handler(make_error_response(checked.error()));
     if (response.is_run_deleted() || response.run().has_failure())
       return search_generations(context, request, generation + 1, handler);
     if (!has_error(response, ErrorCode::kNotFound)) return handler(std::move(response));
@@ -65,8 +84,12 @@ void route_data_set_request(NodeContext& context, const pb::DataSetRequest& requ
                             const ResponseHandler& handler) {
   pb::ClientRequest routed_request;
   *routed_request.mutable_data_set() = request;
-  if (request.has_open())
-    routed_request.mutable_data_set()->mutable_open()->set_import_id(context.runtime.generate_id());
+  if (request.has_open()) {
+    pb::DataSetRequest::Open& options = *routed_request.mutable_data_set()->mutable_open();
+    if (options.has_access_token())
+      options.set_import_id(compute_import_id(options.access_token()));
+    if (options.import_id() == 0) options.set_import_id(context.runtime.generate_id());
+  }
   const std::string& data_set_id = request.data_set_id();
   if (data_set_id.empty())
     return search_generations(context, routed_request, /*generation=*/0, handler);

@@ -1,7 +1,8 @@
 // Finds and creates the record of a data set's name.
 //
 // A deleted ID is never used again, so a name has a sequence of IDs. Its data set has the first one
-// that is neither deleted nor lost.
+// that is neither deleted nor lost. An Open request whose import_id is in an earlier ID's tombstone
+// is refused.
 #pragma once
 
 #include "protocol/requests/request_router.h"

@@ -85,6 +85,18 @@ class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
                  context_.runtime.get_name()));
 };
 
+// The blobs that the request adds to the cluster, and that this node has.
+std::vector<Digest> list_request_blobs(const BlobTable& blobs, const pb::ClientRequest& request) {
+  std::vector<Digest> digests;
+  for (const JobBlob& entry : list_job_blobs(extract_stored_job(request))) {
+    if (blobs.contains(entry.blob.digest())) digests.push_back(entry.blob.digest());
+  }
+  for (const pb::Blob& blob : request.data_set().store_blobs().blobs()) {
+    if (blobs.contains(blob.digest())) digests.push_back(blob.digest());
+  }
+  return digests;
+}
+
 }  // namespace
 
 bool needs_storage_node(const pb::ClientRequest& request) {
@@ -103,15 +115,29 @@ bool needs_storage_node(const pb::ClientRequest& request) {
   }
 }
 
-std::vector<Digest> list_request_blobs(const BlobTable& blobs, const pb::ClientRequest& request) {
-  std::vector<Digest> digests;
-  for (const JobBlob& entry : list_job_blobs(extract_stored_job(request))) {
-    if (blobs.contains(entry.blob.digest())) digests.push_back(entry.blob.digest());
+void proxy_client_request(NodeContext& context, const BlobTable& blobs,
+                          const pb::ClientRequest& request, ResponseHandler handler) {
+  const std::string& run_id = request.has_cancel_run()   ? request.cancel_run().run_id()
+                              : request.has_delete_run() ? request.delete_run().run_id()
+                              : request.has_update_run() ? request.update_run().run_id()
+                                                         : request.retry_run().run_id();
+  if (run_id.empty()) {
+    return proxy_request(context, /*run_id=*/{}, request, std::move(handler),
+                         list_request_blobs(blobs, request));
   }
-  for (const pb::Blob& blob : request.data_set().store_blobs().blobs()) {
-    if (blobs.contains(blob.digest())) digests.push_back(blob.digest());
-  }
-  return digests;
+  pb::ClientRequest lookup;
+  lookup.mutable_get_run()->set_run_id(run_id);
+  proxy_request(context, /*run_id=*/{}, lookup, [=, &context](pb::ClientResponse response) {
+    if (response.error_code() != 0 && !response.is_run_deleted())
+      return handler(std::move(response));
+    if (request.has_retry_run() && response.has_run() &&
+        response.run().state() == pb::RUN_STATE_RUNNING) {
+      return handler(make_error_response(
+          make_error(ErrorCode::kConflict,
+                     "run_id={} has not ended; expected a failed or cancelled run", run_id)));
+    }
+    proxy_request(context, /*run_id=*/{}, request, handler);
+  });
 }
 
 void proxy_request(NodeContext& context, const std::string& run_id,

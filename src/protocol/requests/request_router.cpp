@@ -8,6 +8,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/record_state.h"
+#include "protocol/record/register_changes.h"
 #include "protocol/requests/request_proxy.h"
 #include "protocol/runs/run_directory.h"
 
@@ -28,10 +29,12 @@ pb::ClientResponse answer_for_lost_record(NodeContext& context, pb::RunSummary s
     return make_unavailable_response(context.membership, summary);
   }
   if (request.has_delete_run()) {
+    if (const auto checked = check_expected_state(summary.run_id(), "failed", request); !checked)
+      return make_error_response(checked.error());
     // No holder is left to disagree.
     summary.set_is_deleted(true);
     context.catalog.merge(summary, /*is_rumor=*/true);
-    return make_deleted_run_response(summary.run_id());
+    return make_deleted_run_response(summary);
   }
   pb::ClientResponse response;
   response.mutable_run()->set_run_id(summary.run_id());
@@ -244,7 +247,7 @@ void route_request(NodeContext& context, const std::string& run_id,
   } else if (!summary) {
     find_run(context, run_id, request, std::move(handler));
   } else if (summary->is_deleted()) {
-    handler(make_deleted_run_response(run_id));
+    handler(make_deleted_run_response(*summary));
   } else if (count_surviving_holders(context.membership, *summary) > 0) {
     forward_request(context, *summary, request, std::move(handler));
   } else {

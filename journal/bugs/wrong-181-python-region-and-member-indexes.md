@@ -1,0 +1,11 @@
+# Python selects another region, or another member
+
+**Found by** independent tests of the clients, run by models.
+
+**Symptom.** `region={"x_index": "12"}` selected the indexes 1 to 2. After the deletion of member 0, `ensemble[0]` was member 1.
+
+**Cause.** A string is a sequence. The list had only the members with runs.
+
+**Fix.** A string is one value. A member without a run keeps its index, and raises `RefusedError` when it is used.
+
+**Test.** `test_index_of_a_region_may_be_text` in `python/tests/test_python_threads.py`, `test_deleted_member_keeps_its_index` in `tests/runs/test_run_selection.py`.
