@@ -17,6 +17,7 @@ readonly straggler_timeout_s=60
 readonly startup_timeout_s=300
 readonly connect_timeout_s=5
 readonly fetch_retry_delay_s=10
+readonly unreadable_failure_codes='error_bound_contradicted|nondeterministic_model|split_changes_result|input_lost|record_lost|duplicate_run|version_changed'
 readonly outage_timeout_s=1000000 # Only the allocation's time limit discards the runs.
 
 mkdir -p "$output_directory/logs"
@@ -123,16 +124,49 @@ run_jobs() {
   wait "$run_pid"
 }
 
+# Writes run $2 into the directory $1, as RUN_ID.nc or, for a command model, as RUN_ID/. The other
+# arguments are options of `parareal fetch`. Prints its messages, and returns its exit code.
+fetch_result() {
+  local directory=$1 reply exit_code
+  shift
+  reply=$(parareal fetch "$@" --output "$directory/$1.nc" 2>&1)
+  exit_code=$?
+  if [[ $reply == *"consists of its own files"* ]]; then
+    parareal fetch "$@" --output "$directory/$1" 2>&1
+    return
+  fi
+  echo "$reply"
+  return "$exit_code"
+}
+
+# Writes the saved slices of the failed or cancelled run $1, whose status is $2.
+save_partial_result() {
+  parareal logs "$1" > "$output_directory/logs/$1.log" 2>&1
+  [[ $2 != *'"accepted_count":0,'* ]] || return 0
+  local directory=$output_directory/partial
+  mkdir -p "$directory" 2>&1 || return 1
+  # Means alone cannot be continued.
+  fetch_result "$directory" "$1" --partial && if [[ -e $directory/$1.nc ]]; then
+    parareal fetch "$1" --slice last --restart "$directory/$1.restart.nc" 2>&1
+  fi
+  local exit_code=$?
+  # No repetition helps if the slices are wrong or lost.
+  ((exit_code <= 1)) || [[ $2 =~ \"code\":\"($unreadable_failure_codes)\" ]]
+}
+
 # Succeeds only if run $1 is now written, or has ended without a result.
 save_result() {
   local reply
   if reply=$(parareal status --json "$1" 2>&1); then
-    [[ ! $reply =~ \"state\":\"(failed|cancelled)\" ]] || return 0
-    [[ $reply == *'"state":"complete"'* ]] || return 1
-    if reply=$(parareal fetch "$1" --output "$output_directory/$1.nc" 2>&1); then
+    [[ $reply =~ \"state\":\"(complete|failed|cancelled)\" ]] || return 1
+    if [[ ${BASH_REMATCH[1]} == complete ]]; then
+      reply=$(fetch_result "$output_directory" "$1")
+    else
+      reply=$(save_partial_result "$1" "$reply")
+    fi && {
       echo "$reply"
       return 0
-    fi
+    }
   fi
   echo "$reply" >&2
   [[ $reply != *"run_id=$1 was deleted"* ]] || return 0

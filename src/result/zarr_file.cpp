@@ -63,11 +63,6 @@ Result<void> shuffle_and_deflate(std::string& bytes, size_t value_size_bytes) {
   return {};
 }
 
-// Readers decode the metadata as ASCII.
-std::string format_metadata(const json& document) {
-  return document.dump(-1, ' ', /*ensure_ascii=*/true, json::error_handler_t::replace);
-}
-
 size_t multiply_extents(std::span<const size_t> shape) {
   return std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies());
 }
@@ -320,7 +315,7 @@ class ZarrFile final : public ArrayFile {
     }
     json consolidated{{"zarr_consolidated_format", 1}};
     const auto add_document = [&](const std::string& key, const json& document) {
-      objects.push_back({key, format_metadata(document)});
+      objects.push_back({key, format_zarr_metadata(document)});
       consolidated["metadata"][key] = document;
     };
     for (const Variable& variable : variables_) {
@@ -329,7 +324,7 @@ class ZarrFile final : public ArrayFile {
     }
     add_document(".zattrs", global_attributes_);
     add_document(".zgroup", {{"zarr_format", 2}});
-    objects.push_back({".zmetadata", format_metadata(consolidated)});
+    objects.push_back({".zmetadata", format_zarr_metadata(consolidated)});
     return objects;
   }
 
@@ -344,6 +339,11 @@ class ZarrFile final : public ArrayFile {
 };
 
 }  // namespace
+
+// Readers decode the metadata as ASCII.
+std::string format_zarr_metadata(const json& document) {
+  return document.dump(-1, ' ', /*ensure_ascii=*/true, json::error_handler_t::replace);
+}
 
 std::unique_ptr<ArrayFile> create_zarr_file(std::shared_ptr<ZarrDestination> destination) {
   return std::make_unique<ZarrFile>(std::move(destination));

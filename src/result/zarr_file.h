@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,9 @@ class ZarrDestination {
   virtual Result<void> write_metadata(const std::vector<ZarrObject>& objects) = 0;
   virtual Result<void> commit() = 0;
 };
+
+// The encoding of every metadata object.
+std::string format_zarr_metadata(const nlohmann::json& document);
 
 std::unique_ptr<ArrayFile> create_zarr_file(std::shared_ptr<ZarrDestination> destination);
 

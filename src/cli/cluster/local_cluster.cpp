@@ -105,7 +105,9 @@ TemporaryCluster::~TemporaryCluster() {
     print_note(
         fmt::format("note: the results that were not written stay in {0} until you delete it:\n"
                     "  parareal cluster up --directory {0}\n"
-                    "  parareal fetch --config {0}/{1} RUN --output FILE.nc",
+                    "  parareal fetch --config {0}/{1} RUN --output FILE.nc\n"
+                    "For a command model, give a directory as --output. For a run that is not "
+                    "complete, add --partial.",
                     directory_.string(), kClientConfigFileName));
     return;
   }

@@ -1,8 +1,5 @@
-#include <unistd.h>
-
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "cli/client/connection.h"
 #include "cli/cluster/local_cluster.h"
@@ -13,11 +10,11 @@
 #include "cli/jobs/submission.h"
 #include "cli/results/fetch.h"
 #include "cli/results/local_solve.h"
+#include "cli/results/run_destinations.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "common/limits.h"
-#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -25,33 +22,10 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-// A temporary cluster is deleted with its data, so its results are always written somewhere.
+// Only a configured cluster keeps its results, so any others are always written somewhere.
 constexpr const char* kDefaultOutputDirectory = "parareal-results";
 constexpr int kMinNodeCount = 2;
 constexpr int kMaxDefaultNodeCount = 32;
-
-// File names without a directory part, derived from the jobs' names, that give distinct files.
-std::vector<std::string> make_file_stems(const std::vector<LoadedJob>& jobs) {
-  std::vector<std::string> stems;
-  std::set<fs::path> used_paths;
-  for (const LoadedJob& job : jobs) {
-    std::string base = job.job.name();
-    std::ranges::replace(base, '/', '_');
-    if (base.empty() || base.front() == '.') base.insert(0, "run");
-    for (int suffix = 1;; ++suffix) {
-      const std::string stem = suffix == 1 ? base : fmt::format("{}-{}", base, suffix);
-      const std::vector<fs::path> paths =
-          OutputOptions{"", stem + ".nc", {}}.list_netcdf_paths(job.get_problem());
-      if (std::ranges::any_of(paths,
-                              [&](const fs::path& path) { return used_paths.contains(path); }))
-        continue;
-      used_paths.insert(paths.begin(), paths.end());
-      stems.push_back(stem);
-      break;
-    }
-  }
-  return stems;
-}
 
 // Returns any exception of `function` as an error, so that the other runs are still written.
 Result<void> catch_exceptions(const std::function<Result<void>()>& function) try {
@@ -92,38 +66,20 @@ struct RunCommand {
         read_job_files(job_paths, connection, member_selection, /*request_id=*/"", is_in_process);
     RETURN_IF_ERROR(jobs);
     const bool needs_cluster = !is_in_process && !connection.is_configured();
-    if (needs_cluster && output_directory.empty() && raw_directory.empty()) {
+    if ((needs_cluster || is_in_process) && output_directory.empty() && raw_directory.empty()) {
       output_directory = kDefaultOutputDirectory;
     }
     if (node_count && !needs_cluster) {
       print_note("warning: --nodes applies only to a temporary cluster, and none is started");
     }
-    const Result<std::vector<OutputOptions>> outputs = prepare_outputs(*jobs);
+    const Result<std::vector<OutputOptions>> outputs =
+        prepare_run_destinations(*jobs, output_directory, raw_directory);
     RETURN_IF_ERROR(outputs);
     if (is_in_process) return run_in_process(*jobs, *outputs);
 
     TemporaryCluster cluster;
     if (needs_cluster) RETURN_IF_ERROR(start_cluster(cluster, *jobs));
     return run_on_cluster(*jobs, *outputs, cluster);
-  }
-
-  // Refuses a bad destination now, and not after the run.
-  Result<std::vector<OutputOptions>> prepare_outputs(const std::vector<LoadedJob>& jobs) const {
-    for (const std::string& directory : {output_directory, raw_directory}) {
-      if (directory.empty()) continue;
-      fs::create_directories(directory);
-      if (access(directory.c_str(), W_OK) != 0) return make_errno_error("write to", directory);
-    }
-    std::vector<OutputOptions> outputs;
-    for (const std::string& stem : make_file_stems(jobs)) {
-      const bool is_command = has_command_model(jobs[outputs.size()].get_problem());
-      OutputOptions& output = outputs.emplace_back();
-      if (!raw_directory.empty()) output.raw_directory = fs::path(raw_directory) / stem;
-      if (!output_directory.empty())
-        output.netcdf_path = fs::path(output_directory) / (is_command ? stem + "/" : stem + ".nc");
-      for (const LoadedJob& job : jobs) RETURN_IF_ERROR(output.protect_inputs(job));
-    }
-    return outputs;
   }
 
   Result<void> start_cluster(TemporaryCluster& cluster, const std::vector<LoadedJob>& jobs) {
@@ -193,8 +149,12 @@ struct RunCommand {
     }
     // A write error is deferred, because returning stops a temporary cluster with the other runs.
     std::map<size_t, Error> write_errors;  // By job index.
+    // A partial result is not written, since it would replace an earlier complete one.
+    bool has_partial_result = false;
     const auto write_result = [&](size_t run_index, json& status) -> Result<void> {
       const size_t index = job_indexes[run_index];
+      has_partial_result |=
+          status.at("state") != "complete" && status.value("accepted_count", 0) > 0;
       if (status.at("state") != "complete" || !outputs[index].require_destination()) return {};
       const Result<void> written = catch_exceptions([&]() -> Result<void> {
         const Result<json> summary = fetch_result(*connection.get_run(run_ids[run_index]),
@@ -215,7 +175,8 @@ struct RunCommand {
     cluster.set_has_unwritten_results(true);  // Also if an exception follows.
     const Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids, write_result);
     // An interrupt abandons the runs that are still active.
-    cluster.set_has_unwritten_results(!write_errors.empty() || (!statuses && check_interrupt()));
+    cluster.set_has_unwritten_results(has_partial_result || !write_errors.empty() ||
+                                      (!statuses && check_interrupt()));
     RETURN_IF_ERROR(statuses);
 
     ExitCode exit_code = ExitCode::kSuccess;

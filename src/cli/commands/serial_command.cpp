@@ -24,6 +24,7 @@ struct SerialCommand {
     Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
     RETURN_IF_ERROR(output_options.require_destination());
+    output_options.inputs = ProtectedInputs({&*job, 1});
     const Result<nlohmann::json> summary = solve_job_serially(*std::move(job), output_options);
     RETURN_IF_ERROR(summary);
     print_result(*summary, format_output_summary(*summary));

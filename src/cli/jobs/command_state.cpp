@@ -16,19 +16,6 @@ using nlohmann::json;
 
 constexpr size_t kMaxDescriptionSizeBytes = size_t{16} << 20;
 
-Result<BlobFile> pack_directory(const fs::path& directory, const fs::path& archive_path) {
-  if (!fs::is_directory(directory)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is missing; expected a slice whose state was kept", directory.string());
-  }
-  std::vector<ArchiveSource> files;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
-    if (entry.is_regular_file())
-      files.push_back({entry.path().lexically_relative(directory), fs::canonical(entry)});
-  }
-  return write_archive(std::move(files), archive_path);
-}
-
 Result<Continuation> read_slice_directory(const ContinuationSource& source) {
   const Result<std::string> text =
       read_file(source.path / kSliceDescriptionName, kMaxDescriptionSizeBytes);
@@ -71,6 +58,19 @@ Result<Continuation> read_slice_directory(const ContinuationSource& source) {
 }
 
 }  // namespace
+
+Result<BlobFile> pack_directory(const fs::path& directory, const fs::path& archive_path) {
+  if (!fs::is_directory(directory)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is missing; expected a slice whose state was kept", directory.string());
+  }
+  std::vector<ArchiveSource> files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    if (entry.is_regular_file())
+      files.push_back({entry.path().lexically_relative(directory), fs::canonical(entry)});
+  }
+  return write_archive(std::move(files), archive_path);
+}
 
 Result<TemporaryBlob> create_temporary_blob(
     const std::function<Result<BlobFile>(const fs::path&)>& write_file) {

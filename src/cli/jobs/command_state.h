@@ -11,6 +11,10 @@ namespace parareal::cli {
 // The file is removed with the last copy of the pointer.
 using TemporaryBlob = std::shared_ptr<const BlobFile>;
 
+// The inverse of unpack_archive.
+Result<BlobFile> pack_directory(const std::filesystem::path& directory,
+                                const std::filesystem::path& archive_path);
+
 // Calls `write_file` with an unused path under TMPDIR.
 Result<TemporaryBlob> create_temporary_blob(
     const std::function<Result<BlobFile>(const std::filesystem::path&)>& write_file);

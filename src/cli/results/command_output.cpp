@@ -80,11 +80,11 @@ Result<void> CommandOutput::select_slices() {
 Result<void> CommandOutput::open_destinations() {
   std::set<std::string> names;
   for (const SelectedSlice& slice : selection_) names.insert(get_directory_name(slice));
-  const auto open_directories = [](const fs::path& path, const std::set<std::string>& slice_names,
-                                   bool is_exclusive,
-                                   std::unique_ptr<SliceDirectories>& member) -> Result<void> {
+  const auto open_directories = [this](const fs::path& path,
+                                       const std::set<std::string>& slice_names, bool is_exclusive,
+                                       std::unique_ptr<SliceDirectories>& member) -> Result<void> {
     if (path.empty()) return {};
-    auto directories = SliceDirectories::create(path, slice_names, is_exclusive);
+    auto directories = SliceDirectories::create(path, slice_names, is_exclusive, options_.inputs);
     RETURN_IF_ERROR(directories);
     member = *std::move(directories);
     return {};

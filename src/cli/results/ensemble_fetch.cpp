@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/results/zarr_directory.h"
 #include "cli/support/parallel.h"
@@ -117,7 +118,9 @@ Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const Fet
     if (!result)
       return make_error(result.error().code, "member {}: {}", index, result.error().message);
     const std::lock_guard lock(mutex);
-    error_bound = std::max(error_bound, result->value("error_bound", 0.0));
+    // Those of the series include the rounding of their records.
+    for (const char* key : {"/error_bound", "/means/error_bound", "/snapshots/error_bound"})
+      error_bound = std::max(error_bound, result->value(json::json_pointer(key), 0.0));
     progress.update("members", ++fetched_count, saved_member_count);
     return {};
   };
@@ -151,6 +154,7 @@ Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& optio
   RETURN_IF_ERROR(members);
   const Result<std::vector<MemberResult>> snapshots = find_second_series(*members);
   RETURN_IF_ERROR(snapshots);
+  RETURN_IF_ERROR(check_second_path(path, /*is_written=*/!snapshots->empty()));
   const auto file = join_members(*members, summary, path);
   RETURN_IF_ERROR(file);
   if (!snapshots->empty()) {
@@ -162,6 +166,30 @@ Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& optio
   return (*file)->commit();
 }
 
+std::string format_member_name(int index) { return fmt::format("member_{:03}", index); }
+
+// Fails if `path` holds a member that this fetch would not replace.
+Result<void> check_no_other_members(const fs::path& path, const json& summary) {
+  std::set<std::string> names;
+  for (const json& status : summary.at("members")) {
+    if (has_saved_slice(status))
+      names.insert(format_member_name(status.at("ensemble").at("member_index")));
+  }
+  constexpr std::string_view kPrefix = "member_";
+  for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kPrefix) || names.contains(name) ||
+        name.find_first_not_of("0123456789", kPrefix.size()) != std::string::npos) {
+      continue;
+    }
+    return make_error(ErrorCode::kConflict,
+                      "{} holds {}, which is not part of this result; expected a directory without "
+                      "the members of another ensemble",
+                      path.string(), name);
+  }
+  return {};
+}
+
 // A command model's result consists of its own files, which cannot be joined.
 Result<void> write_directories(ClusterClient& client, const FetchOptions& options, json& summary) {
   const fs::path path = options.output.netcdf_path;
@@ -171,13 +199,14 @@ Result<void> write_directories(ClusterClient& client, const FetchOptions& option
                       "DIRECTORY");
   }
   const fs::path description_path = path / "ensemble.json";
+  if (fs::is_directory(path)) RETURN_IF_ERROR(check_no_other_members(path, summary));
   // It appears last, so an interrupted fetch is not taken for the whole ensemble.
   std::error_code error;
   fs::create_directories(path, error);
   if (!error) fs::remove(description_path, error);
   if (error)
     return make_error(ErrorCode::kIo, "cannot write to {}: {}", path.string(), error.message());
-  const auto get_path = [&](int index) { return path / fmt::format("member_{:03}", index); };
+  const auto get_path = [&](int index) { return path / format_member_name(index); };
   RETURN_IF_ERROR(fetch_members(client, options, get_path, /*thread_count=*/1, summary));
   const std::string text = format_json(summary) + "\n";
   RETURN_IF_ERROR(write_new_file(description_path, std::as_bytes(std::span(text))));

@@ -58,14 +58,26 @@ Result<void> check_no_other_states(const fs::path& path, const std::set<std::str
 
 }  // namespace
 
+std::string format_slice_file_name(int slice_index) {
+  return fmt::format("slice_{:05}.f64", slice_index);
+}
+
+Result<void> RawDirectory::check_entries(const fs::path& path,
+                                         const std::set<std::string>& file_names,
+                                         bool is_single_step, const ProtectedInputs& inputs) {
+  for (const std::string& name : file_names) RETURN_IF_ERROR(inputs.check_replaceable(path / name));
+  return check_no_other_states(path, file_names, is_single_step);
+}
+
 Result<std::unique_ptr<RawDirectory>> RawDirectory::create(const fs::path& path,
                                                            const std::set<std::string>& file_names,
-                                                           bool is_single_step) {
+                                                           bool is_single_step,
+                                                           const ProtectedInputs& inputs) {
   fs::path destination = fs::weakly_canonical(fs::absolute(path));
   if (!destination.has_filename()) destination = destination.parent_path();
   // A new directory appears with one rename. An existing one may be a mount point.
   const bool is_new = !fs::exists(destination);
-  if (!is_new) RETURN_IF_ERROR(check_no_other_states(destination, file_names, is_single_step));
+  if (!is_new) RETURN_IF_ERROR(check_entries(destination, file_names, is_single_step, inputs));
   const fs::path staging_path =
       add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
   register_temporary_path(staging_path);

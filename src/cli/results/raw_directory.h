@@ -7,19 +7,27 @@
 #include <span>
 #include <string>
 
+#include "cli/results/protected_inputs.h"
 #include "common/result.h"
 
 namespace parareal::cli {
+
+std::string format_slice_file_name(int slice_index);
 
 // The files are written to a hidden staging directory, which the destructor removes, so that the
 // destination never holds a truncated file or, after an error, part of a result.
 class RawDirectory {
  public:
-  // Fails if the directory holds state files other than `file_names` that would pass for
-  // part of this result.
+  // Fails if the existing directory `path` holds state files other than `file_names` that would
+  // pass for part of this result, or if one of those is an input.
+  static Result<void> check_entries(const std::filesystem::path& path,
+                                    const std::set<std::string>& file_names, bool is_single_step,
+                                    const ProtectedInputs& inputs);
+  // Applies check_entries.
   static Result<std::unique_ptr<RawDirectory>> create(const std::filesystem::path& path,
                                                       const std::set<std::string>& file_names,
-                                                      bool is_single_step = false);
+                                                      bool is_single_step = false,
+                                                      const ProtectedInputs& inputs = {});
   RawDirectory(const RawDirectory&) = delete;
   ~RawDirectory();
 

@@ -18,16 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<void> check_not_input(const LoadedJob& job, const fs::path& path) {
-  for (const fs::path& input_path : job.input_paths) {
-    if (std::error_code error; fs::equivalent(input_path, path, error)) {
-      return make_error(ErrorCode::kConflict, "the output {} would replace an input of {}",
-                        path.string(), job.source);
-    }
-  }
-  return {};
-}
-
 std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_states) {
   const int64_t state_count = summary.at("state_count");
   std::string text = state_count == 1 ? fmt::format("the state at step {} (sha256 {})",
@@ -100,12 +90,6 @@ std::vector<fs::path> OutputOptions::list_netcdf_paths(const pb::Problem& proble
   const auto series = netcdf_selection.list_series(problem, !steps.is_default());
   if (!series || series->size() < 2) return {netcdf_path};
   return {netcdf_path, get_second_path(netcdf_path)};
-}
-
-Result<void> OutputOptions::protect_inputs(const LoadedJob& job) const {
-  for (const fs::path& path : list_netcdf_paths(job.get_problem()))
-    RETURN_IF_ERROR(check_not_input(job, path));
-  return {};
 }
 
 Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& options,
@@ -227,10 +211,8 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
     for (const int64_t step : steps_by_slice[index]) file_names.insert(get_file_name(index, step));
   }
-  for (const std::string& name : file_names)
-    RETURN_IF_ERROR(check_not_input(source.job, fs::path(options_.raw_directory) / name));
   Result<std::unique_ptr<RawDirectory>> directory = RawDirectory::create(
-      options_.raw_directory, file_names, options_.steps.step_index.has_value());
+      options_.raw_directory, file_names, options_.steps.step_index.has_value(), options_.inputs);
   RETURN_IF_ERROR(directory);
   raw_directory_ = *std::move(directory);
   return {};
@@ -242,16 +224,12 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
   if (const fs::path path = options_.netcdf_path;
       !path.has_filename() && is_zarr_path(path.parent_path()))
     options_.netcdf_path = path.parent_path();
-  RETURN_IF_ERROR(options_.protect_inputs(source.job));
+  for (const fs::path& path : options_.list_netcdf_paths(problem))
+    RETURN_IF_ERROR(options_.inputs.check_replaceable(path));
   const auto series_list =
       options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
   RETURN_IF_ERROR(series_list);
-  // It is not removed, because it may be the only copy of another result.
-  if (const fs::path other_path = get_second_path(options_.netcdf_path);
-      series_list->size() == 1 && fs::exists(options_.netcdf_path) && fs::exists(other_path)) {
-    print_warnings(other_path.string(),
-                   {"this file is not part of the new result, and was not replaced"});
-  }
+  RETURN_IF_ERROR(check_second_path(options_.netcdf_path, /*is_written=*/series_list->size() > 1));
   for (const ResultSeries series : *series_list) {
     Result<std::vector<ModelField>> fields = describe_checked_fields(source.job, *source.model);
     RETURN_IF_ERROR(fields);
@@ -278,7 +256,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
 
 Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
   const fs::path path = options_.restart_path;
-  RETURN_IF_ERROR(check_not_input(source.job, path));
+  RETURN_IF_ERROR(options_.inputs.check_replaceable(path));
   for (const auto& [series, file] : netcdf_files_) {
     if (fs::weakly_canonical(fs::absolute(file.path)) != fs::weakly_canonical(fs::absolute(path)))
       continue;
@@ -317,7 +295,7 @@ Result<void> ResultOutput::finish_netcdf_files(std::span<const CertifiedSlice> s
 }
 
 std::string ResultOutput::get_file_name(int slice_index, int64_t step_index) const {
-  return options_.steps.is_default() ? fmt::format("slice_{:05}.f64", slice_index)
+  return options_.steps.is_default() ? format_slice_file_name(slice_index)
                                      : fmt::format("step_{:09}.f64", step_index);
 }
 

@@ -26,6 +26,7 @@ struct OutputOptions {
   NetcdfSelection netcdf_selection{};
   std::string restart_path{};  // Gets the last selected state.
   bool shows_progress = true;
+  ProtectedInputs inputs{};
 
   // Adds --raw, --output, --restart, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);
@@ -34,8 +35,6 @@ struct OutputOptions {
   Result<void> require_destination() const;
   // `netcdf_path`, and the file beside it if there are two series.
   std::vector<std::filesystem::path> list_netcdf_paths(const pb::Problem& problem) const;
-  // Fails if the output would replace an input file of `job`.
-  Result<void> protect_inputs(const LoadedJob& job) const;
 };
 
 struct StateRecord {

@@ -22,4 +22,11 @@ struct SeriesFile {
   std::vector<RegionSegment> segments;  // Of a record; empty selects all of it.
 };
 
+// For a NetCDF file whose name the user has not given. Fails if it has content, but no result.
+Result<void> check_derived_path(const std::filesystem::path& path);
+
+// Applies check_derived_path to the file beside `path` if the result has that, and else warns of an
+// earlier result's.
+Result<void> check_second_path(const std::filesystem::path& path, bool is_written);
+
 }  // namespace parareal::cli

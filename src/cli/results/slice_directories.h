@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "cli/results/protected_inputs.h"
 #include "storage/blob_file.h"
 
 namespace parareal::cli {
@@ -15,18 +16,25 @@ namespace parareal::cli {
 // destination never holds a truncated file.
 class SliceDirectories {
  public:
-  // `slice_names` are those of the whole result. If `is_exclusive`, fails if `path` holds another
-  // slice, which would pass for part of it.
+  // `path` exists, and `slice_names` are those of the whole result. Fails if one of them is an
+  // input or no slice and, if `is_exclusive`, if `path` holds another slice, which would pass for
+  // part of it.
+  static Result<void> check_entries(const std::filesystem::path& path,
+                                    const std::set<std::string>& slice_names, bool is_exclusive,
+                                    const ProtectedInputs& inputs);
+  // Applies check_entries.
   static Result<std::unique_ptr<SliceDirectories>> create(const std::filesystem::path& path,
                                                           const std::set<std::string>& slice_names,
-                                                          bool is_exclusive);
+                                                          bool is_exclusive,
+                                                          const ProtectedInputs& inputs);
   SliceDirectories(const SliceDirectories&) = delete;
   ~SliceDirectories();
 
   // Either archive may be null. Thread-safe.
   Result<void> write_slice(const std::string& name, const nlohmann::json& description,
                            const BlobFile* state, const BlobFile* outputs) const;
-  // A null `run_description` and an empty `partial_label` are not written.
+  // A null `run_description` and an empty `partial_label` are not written. Changes nothing if a
+  // slice of another result has added or modified files, which would be deleted with it.
   Result<void> commit(const nlohmann::json& run_description, const std::string& partial_label);
 
  private:
@@ -36,7 +44,8 @@ class SliceDirectories {
         staging_path_(std::move(staging_path)),
         is_exclusive_(is_exclusive) {}
 
-  Result<void> commit_slice(const std::filesystem::path& staged_path) const;
+  Result<void> commit_slice(const std::filesystem::path& staged_path,
+                            bool replaces_other_slice) const;
   void replace_entry(const std::filesystem::path& source,
                      const std::filesystem::path& target) const;
 

@@ -15,21 +15,39 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxAttributesSizeBytes = size_t{256} << 20;
+constexpr size_t kMaxMetadataSizeBytes = size_t{256} << 20;
 
-// Whether the directory has a Zarr result of parareal, and no entry that is not part of it.
+// Returns null unless `text` has the encoding of ZarrFile: sorted keys, and no white space.
+nlohmann::json parse_own_metadata(const std::string& text) {
+  nlohmann::json document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return document.is_object() && format_zarr_metadata(document) == text ? document : nullptr;
+}
+
+bool is_chunk_file(const fs::path& path) {
+  return path.filename().native().find_first_not_of("0123456789.") == std::string::npos;
+}
+
+// Whether the directory has a Zarr result of parareal, and no entry that is not part of it. A copy
+// that a Zarr library has written keeps the attributes, but not their encoding.
 bool has_only_result(const fs::path& directory) {
-  const Result<std::string> attributes = read_file(directory / ".zattrs", kMaxAttributesSizeBytes);
-  if (!attributes || !nlohmann::json::parse(*attributes, nullptr, /*allow_exceptions=*/false)
-                          .contains("parareal_format_version")) {
+  const auto read_document = [](const fs::path& path) {
+    const Result<std::string> text = read_file(path, kMaxMetadataSizeBytes);
+    return text ? parse_own_metadata(*text) : nlohmann::json();
+  };
+  const nlohmann::json consolidated = read_document(directory / ".zmetadata");
+  if (!consolidated.contains("/metadata/.zattrs/parareal_format_version"_json_pointer))
     return false;
+  const nlohmann::json& documents = consolidated.at("metadata");
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    const fs::path key = entry.path().lexically_relative(directory);
+    if (key == ".zmetadata") continue;
+    const bool is_own = documents.contains(key.native())
+                            ? read_document(entry.path()) == documents.at(key.native())
+                        : entry.is_directory() ? documents.contains((key / ".zarray").native())
+                                               : is_chunk_file(key) && key.has_parent_path();
+    if (!is_own) return false;
   }
-  std::error_code error;
-  for (const fs::path& path : fs::directory_iterator(directory, error)) {
-    if (!path.filename().string().starts_with(".z") && !fs::exists(path / ".zarray", error))
-      return false;
-  }
-  return !error;
+  return true;
 }
 
 Result<void> check_replaceable(const fs::path& path) {

@@ -1,0 +1,13 @@
+# `fetch --ensemble` keeps another ensemble's members, and understates its bound
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** For a command model, a second ensemble of two members left the first one's `member_002` and `member_003` in the directory. With float32 means at tolerance 0, the summary had
+`error_bound` 0 and the true error was 1.4e-6.
+
+**Cause.** The fetch never looked at the members that it did not write, and took only each trajectory's bound.
+
+**Fix.** A directory with a member that the fetch would not replace is refused before anything changes; deleting it could destroy the only copy. The summary's bound is the largest of the trajectories,
+means and snapshots. The file beside a NetCDF result gets the checks of a single run.
+
+**Test.** The last two tests of `tests/cli/test_destinations.py`.
