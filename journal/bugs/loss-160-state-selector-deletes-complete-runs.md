@@ -9,11 +9,11 @@ took the minority's old list, and deleted a run that had been complete for 15 s.
 misses later changes.
 
 **Fix.** Cancel, delete and update carry `expected_states`, and `apply_run_request` checks them in the register's change, so the check and the change are one Paxos
-decision. The command sends its `--state`; Python and HTTP have `expected_state`. Every list needs a majority.
+decision. The command sends its `--state`; Python and HTTP have `expected_state`. A list that takes a state from the catalog needs a majority: one that is brief, selects by state or has several pages.
 
-**Rejected.** Comparing the status that the client reads before the change leaves a window, which a paused node makes arbitrarily long. Skipping such a run
+**Rejected.** A majority for every list failed two simulator tests, in which half of the nodes serve all records, and so can list them correctly. Comparing the status that the client reads before the change leaves a window, which a paused node makes arbitrarily long. Skipping such a run
 silently would hide that `cancel --state queued` has left runs running, so it is an error for that run.
 
-**Cost.** 3 of 7 nodes, and the like, no longer answer a list. These endpoints refuse an unknown query parameter, so that a misspelt condition deletes nothing.
+**Cost.** 3 of 7 nodes, and the like, no longer answer such a list. These endpoints refuse an unknown query parameter, so that a misspelt condition deletes nothing.
 
 **Test.** `tests/runs/test_run_selection.py`, `RegisterChangesTest.RunInAnUnexpectedStateStaysUnchanged`.

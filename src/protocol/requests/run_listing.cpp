@@ -30,6 +30,11 @@ pb::ClientResponse make_minority_response(const NodeContext& context, size_t rea
       context.runtime.get_name(), reached_count, context.membership.get_roster().size()));
 }
 
+// Whether the list depends on the state of a run whose record it does not read.
+bool reports_catalog_states(const pb::ClientRequest::ListRuns& request) {
+  return request.is_brief() || !request.filter().states().empty() || !request.cursor().empty();
+}
+
 // Merges the neighbours' catalogs, reads the runs that have no index entry, selects the page, and
 // collects its statuses, a bounded number at a time.
 // If the list may lack a run, the response's `cluster` names the nodes that did not answer. With a
@@ -37,8 +42,12 @@ pb::ClientResponse make_minority_response(const NodeContext& context, size_t rea
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
   Listing(NodeContext& context, RunIndex& index, const pb::ClientRequest::ListRuns& request,
-          const pb::RunList& own_answer, ResponseHandler handler)
-      : context_(context), index_(index), options_(request), handler_(std::move(handler)) {
+          const pb::RunList& own_answer, bool is_in_minority, ResponseHandler handler)
+      : context_(context),
+        index_(index),
+        options_(request),
+        handler_(std::move(handler)),
+        is_in_minority_(is_in_minority) {
     request_.mutable_get_run()->set_referenced_node_name(request.referenced_node_name());
     if (request.lists_data_sets()) request_.mutable_data_set()->mutable_get();
     add_answer(context.membership.get_self_reference(), own_answer);
@@ -112,11 +121,16 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void start_queries() {
     const Quorum quorum = add_answers(empty_quorum_);
     // A node that was just cut off or paused still believes that the others are alive.
-    const size_t node_count =
-        is_full_mesh(context_) ? context_.membership.get_roster().size() : asked_count_ + 1;
-    if (2 * answers_.size() <= node_count && !(is_full_mesh(context_) && quorum.is_met()))
-      return handler_(make_minority_response(context_, answers_.size()));
+    is_in_minority_ |=
+        2 * answers_.size() <= asked_count_ + 1 && !(is_full_mesh(context_) && quorum.is_met());
+    // A minority may know of every creation, but not of the later changes.
+    has_current_states_ = !is_full_mesh(context_) || quorum.is_met() ||
+                          2 * answers_.size() > context_.membership.get_roster().size();
     if (is_full_mesh(context_)) check_completeness(quorum);
+    if ((is_in_minority_ && (!is_full_mesh(context_) || response_.has_cluster())) ||
+        (!has_current_states_ && reports_catalog_states(options_))) {
+      return handler_(make_minority_response(context_, answers_.size()));
+    }
     response_.set_is_list_exhaustive(!options_.omit_ended_runs() &&
                                      std::ranges::all_of(answers_, &Answer::has_same_roster) &&
                                      answers_.size() == context_.membership.get_roster().size());
@@ -173,13 +187,20 @@ class Listing : public std::enable_shared_from_this<Listing> {
     for (pb::RunStatus& run : std::exchange(page_, {})) {
       if (apply_record(run)) *runs.Add() = std::move(run);
     }
-    if (covers_referenced_node_ && std::ranges::none_of(runs, &pb::RunStatus::is_unavailable))
-      response_.clear_cluster();
+    if (std::ranges::none_of(runs, &pb::RunStatus::is_unavailable)) {
+      if (covers_referenced_node_) response_.clear_cluster();
+    } else if (is_in_minority_) {
+      // The error makes the client try a node that may reach those runs.
+      return std::exchange(handler_, nullptr)(make_minority_response(context_, answers_.size()));
+    }
     std::exchange(handler_, nullptr)(std::move(response_));
   }
 
   void read_page() {
     index_.select_page(options_, statuses_, response_);
+    // Its state_counts cover the other pages too.
+    if (!has_current_states_ && !response_.next_cursor().empty())
+      return std::exchange(handler_, nullptr)(make_minority_response(context_, answers_.size()));
     page_.Swap(response_.mutable_runs());
     for (const pb::RunStatus& run : page_) {
       if (!options_.is_brief() && !statuses_.contains(run.run_id())) run_ids_.insert(run.run_id());
@@ -219,6 +240,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
   RunIndex& index_;
   const pb::ClientRequest::ListRuns options_;
   ResponseHandler handler_;
+  bool is_in_minority_;
+  bool has_current_states_ = false;  // In the merged catalog.
   pb::ClientRequest request_;
   std::set<std::string> awaited_names_;
   std::set<std::string> run_ids_;  // Whose records are yet to be read.
@@ -255,9 +278,12 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
     return context_.membership.is_alive(member->name());
   });
   // With failure domains of unequal sizes, half of the nodes or fewer can be a quorum.
-  // A minority may know of every creation, but not of the later changes.
-  if (2 * live_count <= roster.size() && !make_live_quorum(context_).is_met())
+  const bool is_in_minority =
+      2 * live_count <= roster.size() && !make_live_quorum(context_).is_met();
+  if (is_in_minority &&
+      !(is_full_mesh(context_) && make_live_quorum(context_).covers_creations())) {
     return handler(make_minority_response(context_, live_count));
+  }
   std::vector<std::string> names;
   if (is_full_mesh(context_)) {
     // A node that has just joined becomes a neighbour only at the next tick.
@@ -268,7 +294,7 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   } else {
     names = neighbours_.get_live_storage_names();
   }
-  std::make_shared<Listing>(context_, index_, request, describe_unpublished_runs(),
+  std::make_shared<Listing>(context_, index_, request, describe_unpublished_runs(), is_in_minority,
                             std::move(handler))
       ->ask_neighbours(names);
 }
