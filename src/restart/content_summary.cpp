@@ -46,6 +46,25 @@ Result<bool> has_written_value(const NetcdfVariable& variable) {
   return !outcome;
 }
 
+Result<RecordSummary> summarize_record(const NetcdfFile& file, bool is_last) {
+  RecordSummary summary;
+  for (const NetcdfVariable& variable : file.get_variables()) {
+    const Result<std::vector<double>> times = read_record_times(file, variable);
+    RETURN_IF_ERROR(times);
+    if (times->empty()) continue;
+    const size_t index = is_last ? times->size() - 1 : 0;
+    const double time = (*times)[index];
+    if (summary.digest.empty() || (is_last ? time > summary.time : time < summary.time))
+      summary = {time, ""};
+    if (time != summary.time) continue;
+    const Result<Digest> digest = compute_field_digest(variable, variable.get_record(index),
+                                                       read_encoding_attributes(variable, {}));
+    RETURN_IF_ERROR(digest);
+    summary.digest = compute_digest(summary.digest + *digest);
+  }
+  return summary;
+}
+
 }  // namespace
 
 Result<ContentSummary> summarize_content(const LaunchFile& file) {
@@ -61,7 +80,11 @@ Result<ContentSummary> summarize_content(const LaunchFile& file) {
     if (*has_value) layout += variable.name + '\n';
     if (variable.has_records) record_count += static_cast<int64_t>(variable.shape[0]);
   }
-  return ContentSummary{compute_digest(layout), record_count};
+  const Result<RecordSummary> first_record = summarize_record(**netcdf, /*is_last=*/false);
+  RETURN_IF_ERROR(first_record);
+  const Result<RecordSummary> last_record = summarize_record(**netcdf, /*is_last=*/true);
+  RETURN_IF_ERROR(last_record);
+  return ContentSummary{compute_digest(layout), record_count, *first_record, *last_record};
 }
 
 }  // namespace parareal::restart

@@ -62,6 +62,10 @@ Result<void> prepare_launch_files(const LaunchFiles& files,
     pb::InspectionResponse::Content& content = *response.add_output_contents();
     content.set_layout(summary->layout);
     content.set_size(summary->size);
+    content.set_first_time(summary->first_record.time);
+    content.set_first_digest(summary->first_record.digest);
+    content.set_last_time(summary->last_record.time);
+    content.set_last_digest(summary->last_record.digest);
   }
   return {};
 }
@@ -118,8 +122,10 @@ Result<void> FileInspector::prepare_files(const std::filesystem::path& directory
     return make_error(ErrorCode::kModelFailure, "a NetCDF file has corrupted its reader");
   for (int index = 0; LaunchFile & file : files.outputs) {
     const pb::InspectionResponse::Content& content = response->output_contents(index++);
-    file.layout = content.layout();
-    file.content_size = content.size();
+    file.content = {content.layout(),
+                    content.size(),
+                    {content.first_time(), content.first_digest()},
+                    {content.last_time(), content.last_digest()}};
   }
   return {};
 }

@@ -15,6 +15,22 @@ namespace parareal::restart {
 // The last values of NetCDF variables, by name.
 using ExpectedValues = std::multimap<std::string, double>;
 
+// The records of all NetCDF variables of a file at one time.
+struct RecordSummary {
+  double time = 0;
+  std::string digest{};  // Empty if the file has no record with a time.
+};
+
+// What an output holds. A comparison of one file is evidence only for files that hold the same.
+struct ContentSummary {
+  // Empty unless it is NetCDF. A digest of the attributes' names, and of which variables have a
+  // value other than the fill value.
+  std::string layout{};
+  int64_t size = 0;  // In the records of all variables, in lines of text, or else in bytes.
+  RecordSummary first_record{};
+  RecordSummary last_record{};
+};
+
 struct LaunchFile {
   std::string name;            // Relative to the launch's directory. It appears in messages.
   std::filesystem::path path;  // A regular file, not a link, that no process writes any more.
@@ -24,8 +40,7 @@ struct LaunchFile {
   std::vector<std::string> patterns{};  // The unrendered entries of model.outputs that match.
   std::string kind{};                   // As assign_output_kinds sets it.
   int64_t start_step = 0;               // Of its launch.
-  std::string layout{};                 // Both are as in ContentSummary.
-  int64_t content_size = 0;
+  ContentSummary content{};
 
   // Of a restart file.
   ExpectedValues expected_values{};

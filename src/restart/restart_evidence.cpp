@@ -9,11 +9,13 @@
 
 #include "common/digest.h"
 #include "restart/output_kinds.h"
+#include "restart/slice_boundary.h"
 
 namespace parareal::restart {
 namespace {
 
 using Series = pb::RestartEvidence::Series;
+using SliceEnd = pb::RestartEvidence::SliceEnd;
 
 constexpr uint64_t kStateKey = 0;
 constexpr size_t kMaxSeriesCount = 16384;
@@ -39,8 +41,8 @@ std::map<uint64_t, SeriesContent> group_by_series(std::span<const LaunchFile> ou
   for (const LaunchFile& file : outputs) {
     SeriesContent& content = contents[compute_series_key(file)];
     content.name = file.name;
-    content.max_size = std::max(content.max_size, file.content_size);
-    std::vector<int64_t> entry{file.content_size};
+    content.max_size = std::max(content.max_size, file.content.size);
+    std::vector<int64_t> entry{file.content.size};
     for (const int64_t number : list_varying_integers(file)) {
       if (start_step <= number && number <= end_step) entry.push_back(number - start_step);
     }
@@ -71,7 +73,7 @@ bool track_phase(Series& series, int64_t step_count, const SeriesContent& conten
 }  // namespace
 
 uint64_t compute_series_key(const LaunchFile& output) {
-  return compute_hash<uint64_t>(output.kind + '\0' + output.layout);
+  return compute_hash<uint64_t>(output.kind + '\0' + output.content.layout);
 }
 
 Result<void> RestartEvidence::load(const std::string& bytes) {
@@ -79,6 +81,7 @@ Result<void> RestartEvidence::load(const std::string& bytes) {
   if (!message.ParseFromString(bytes))
     return make_error(ErrorCode::kInvalidArgument, "the task's restart_evidence is malformed");
   for (const Series& series : message.series()) series_[series.key()] = series;
+  for (const SliceEnd& end : message.slice_ends()) slice_ends_[end.kind_key()] = end;
   return {};
 }
 
@@ -96,6 +99,7 @@ Result<std::string> RestartEvidence::serialize() const {
     *message.add_series() = series;
     message.mutable_series()->rbegin()->set_key(key);
   }
+  for (const auto& [key, end] : slice_ends_) *message.add_slice_ends() = end;
   return message.SerializeAsString();
 }
 
@@ -117,10 +121,49 @@ void RestartEvidence::add_comparison(std::span<const int64_t> restart_steps,
   }
 }
 
-std::string RestartEvidence::add_slice(int64_t start_step, int64_t end_step,
-                                       std::span<const LaunchFile> outputs) {
+Result<void> RestartEvidence::set_slice_end(int64_t end_step, std::span<const LaunchFile> outputs) {
+  const auto boundary_outputs = find_boundary_outputs(outputs, SliceSide::kEnd, end_step);
+  RETURN_IF_ERROR(boundary_outputs);
+  std::erase_if(slice_ends_, [](const auto& entry) { return !entry.second.is_compared(); });
+  for (const auto& [kind, output] : *boundary_outputs) {
+    SliceEnd end;
+    end.set_kind_key(compute_hash<uint64_t>(kind));
+    end.set_position(compute_hash<uint64_t>(output.position));
+    end.set_digest(compute_hash<uint64_t>(output.digest));
+    slice_ends_.try_emplace(end.kind_key(), end);
+  }
+  return {};
+}
+
+// The comparison decides whether a difference matters, as that of a declared variable does not.
+Result<std::string> RestartEvidence::compare_slice_start(int64_t start_step,
+                                                         std::span<const LaunchFile> outputs) {
+  const auto boundary_outputs = find_boundary_outputs(outputs, SliceSide::kStart, start_step);
+  RETURN_IF_ERROR(boundary_outputs);
+  std::string different_kind;
+  for (const auto& [kind, output] : *boundary_outputs) {
+    const auto entry = slice_ends_.find(compute_hash<uint64_t>(kind));
+    if (entry == slice_ends_.end()) continue;
+    SliceEnd& end = entry->second;
+    if (end.is_compared() || end.position() != compute_hash<uint64_t>(output.position) ||
+        end.digest() == compute_hash<uint64_t>(output.digest)) {
+      continue;
+    }
+    end.set_is_compared(true);
+    different_kind = kind;
+  }
+  return different_kind;
+}
+
+Result<std::string> RestartEvidence::add_slice(int64_t start_step, int64_t end_step,
+                                               std::span<const LaunchFile> outputs) {
   const uint32_t periods = calendar_.list_starting_periods(start_step);
+  const Result<std::string> kind = compare_slice_start(start_step, outputs);
+  RETURN_IF_ERROR(kind);
+  RETURN_IF_ERROR(set_slice_end(end_step, outputs));
   std::string gap;
+  if (!kind->empty())
+    gap = fmt::format("{} begins with other values than the preceding slice has ended with", *kind);
   for (const auto& [key, content] : group_by_series(outputs, start_step, end_step)) {
     Series& series = series_[key];
     const bool is_shifted = track_phase(series, end_step - start_step, content);

@@ -31,11 +31,18 @@ class RestartEvidence {
 
   // Records when a slice after the first has written `outputs`. Returns what the comparisons do not
   // cover, or an empty string. Unless it is empty, the caller must compare the slice.
-  std::string add_slice(int64_t start_step, int64_t end_step, std::span<const LaunchFile> outputs);
+  Result<std::string> add_slice(int64_t start_step, int64_t end_step,
+                                std::span<const LaunchFile> outputs);
+  // Records what the next slice may write again. add_slice does that too.
+  Result<void> set_slice_end(int64_t end_step, std::span<const LaunchFile> outputs);
 
  private:
+  // Returns a kind whose first output differs from the preceding slice's last, or an empty string.
+  Result<std::string> compare_slice_start(int64_t start_step, std::span<const LaunchFile> outputs);
+
   const StepCalendar calendar_;
   std::map<uint64_t, pb::RestartEvidence::Series> series_;
+  std::map<uint64_t, pb::RestartEvidence::SliceEnd> slice_ends_;
 };
 
 }  // namespace parareal::restart

@@ -56,7 +56,8 @@ class RestartEvidenceTest : public testing::Test {
     launched_step_count_ += request.end_step - request.start_step;
     int64_t sample_count =
         request.previous != nullptr ? std::stoll(read_content(request.previous->state[0])) : 0;
-    const Means means = compute_means(request.start_step, request.end_step, sample_count);
+    Means means = compute_means(request.start_step, request.end_step, sample_count);
+    if (initial_value_) means[request.start_step] = *initial_value_;
     LaunchFiles files{{write_text_file(request.directory / "state",
                                        std::to_string(saves_sums_ ? sample_count : 0))},
                       write_means(request, means)};
@@ -117,6 +118,7 @@ class RestartEvidenceTest : public testing::Test {
   std::function<bool(int64_t)> ends_period_;
   OutputForm form_ = OutputForm::kFileForEachMean;
   bool saves_sums_ = false;
+  std::optional<int64_t> initial_value_;  // Each launch writes it as the mean of its first step.
   int64_t launched_step_count_ = 0;
 };
 
@@ -150,6 +152,18 @@ TEST_F(RestartEvidenceTest, FindsTheRestartAfterALeapDay) {
         EXPECT_THAT(run_slices(365, 6), HasSubstr("changes the model's outputs")) << year;
       }
     }
+  }
+}
+
+TEST_F(RestartEvidenceTest, FindsAWrongInitialRecordAtTheFirstBoundaryThatHasARecord) {
+  ends_period_ = [](int64_t step) { return step % 70 == 0; };
+  saves_sums_ = true;
+  for (const OutputForm form : {OutputForm::kFileForEachMean, OutputForm::kPrecreatedNetcdf}) {
+    form_ = form;
+    initial_value_ = 0;
+    EXPECT_THAT(run_slices(160, 9), HasSubstr("with a restart at step 1120"));
+    initial_value_ = 70;
+    EXPECT_EQ(run_slices(160, 9), "");
   }
 }
 

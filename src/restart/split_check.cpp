@@ -133,6 +133,7 @@ class SplitChecker {
     for (size_t index = 1; index < split.launches.size(); ++index)
       evidence.add_comparison(std::span(split.steps).subspan(1, index),
                               split.launches[index].outputs);
+    RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
     return SplitCheckResult{
@@ -415,14 +416,15 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   RestartEvidence evidence(context.options.calendar);
   RETURN_IF_ERROR(evidence.load(scope.evidence));
   const int64_t start_step = context.options.boundary_steps[slice_index];
-  const std::string gap = evidence.add_slice(start_step, end_step, files.outputs);
-  if (gap.empty()) return evidence.serialize();
+  const Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
+  RETURN_IF_ERROR(gap);
+  if (gap->empty()) return evidence.serialize();
   const Result<std::string> refusal =
       SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
   RETURN_IF_ERROR(refusal);
   if (!refusal->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
-                      *refusal, gap);
+                      *refusal, *gap);
   }
   evidence.add_comparison({&start_step, 1}, files.outputs);
   return evidence.serialize();

@@ -155,6 +155,37 @@ std::vector<std::string> list_different_attributes(const Attributes& attributes,
   return {names.begin(), names.end()};
 }
 
+Result<std::vector<double>> read_record_times(const NetcdfFile& file,
+                                              const NetcdfVariable& variable) {
+  std::string name = variable.name;
+  name.replace(name.rfind('/') + 1, std::string::npos, variable.first_dimension_name);
+  const NetcdfVariable* time = file.find_variable(name);
+  if (time == nullptr) time = file.find_variable(variable.first_dimension_name);
+  if (!variable.has_records || time == nullptr || !time->is_numeric() ||
+      time->shape != std::vector{variable.shape[0]}) {
+    return std::vector<double>();
+  }
+  return time->read_numbers(time->get_extent());
+}
+
+Result<Digest> compute_field_digest(NetcdfVariable variable, const Hyperslab& region,
+                                    const Attributes& attributes) {
+  std::string header = fmt::format("{}", variable.type);
+  for (const size_t length : region.count) header += fmt::format(" {}", length);
+  for (const auto& [name, value] : attributes) header += fmt::format(" {}={}", name, value.bytes);
+  DigestBuilder digest;
+  digest.append(std::as_bytes(std::span(header)));
+  // The order of a record's values must not depend on the number of records in a chunk.
+  if (variable.has_records && !variable.chunk_shape.empty()) variable.chunk_shape[0] = 1;
+  RETURN_IF_ERROR(variable.visit_blocks(region, [&](const Hyperslab& block) -> Result<void> {
+    const Result<std::string> bytes = variable.read_bytes(block);
+    RETURN_IF_ERROR(bytes);
+    digest.append(std::as_bytes(std::span(*bytes)));
+    return {};
+  }));
+  return digest.finish();
+}
+
 std::string describe_variables(const std::string& file_name, std::vector<std::string> phrases) {
   // A refusal names several variables, so that one edit of the job can list them all.
   constexpr size_t kMaxNamedVariableCount = 16;

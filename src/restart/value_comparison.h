@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/digest.h"
 #include "common/result.h"
 #include "restart/launch_file.h"
 #include "restart/netcdf_file.h"
@@ -35,6 +36,13 @@ Attributes read_encoding_attributes(const NetcdfVariable& variable,
                                     std::span<const std::string> ignored_names);
 std::vector<std::string> list_different_attributes(const Attributes& attributes,
                                                    const Attributes& reference_attributes);
+
+// The values of the coordinate variable of `variable`'s records. Empty if there is none.
+Result<std::vector<double>> read_record_times(const NetcdfFile& file,
+                                              const NetcdfVariable& variable);
+// Of the type, the shape and the values of `region`, and of `attributes`.
+Result<Digest> compute_field_digest(NetcdfVariable variable, const Hyperslab& region,
+                                    const Attributes& attributes);
 
 // Joins phrases such as "'u' differs". Returns an empty string for none.
 std::string describe_variables(const std::string& file_name, std::vector<std::string> phrases);

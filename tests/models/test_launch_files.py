@@ -158,6 +158,21 @@ def test_later_slice_is_compared_on_a_cluster(cluster: Cluster, tmp_path: Path) 
     cluster.run("verify", run_id, "--recompute")
 
 
+def test_later_comparison_of_a_continuation_starts_from_its_state(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    script = "read sum < restart.txt; s=$1; while [ $s != $2 ]; do s=$((s + 1)); sum=$((sum + s))\n"
+    script += (
+        "echo $sum > sum_$s; [ $s != 9 ] || echo more >> sum_$s; done; echo $sum > restart.txt"
+    )
+    job_path = write_job(tmp_path, script, {"restart.txt": "0\n"}, 2, 1, outputs=["sum_*"])
+    job = {"steps": 7, "slices": 7, "continue_from": cluster.complete_run(job_path)}
+    run_id = cluster.complete_run(write_command_job(tmp_path / "next.toml", job))
+    assert cluster.read_json("status", run_id)["work_ratio"] >= (7 + 8) / 7
+    cluster.run("fetch", run_id, "--raw", tmp_path / "result")
+    assert (tmp_path / "result/slice_00006/state/restart.txt").read_text() == "45\n"
+
+
 @pytest.mark.parametrize("last_line", [":", "sleep 0.5; rm filler"])
 def test_launch_on_a_full_file_system_fails(
     last_line: str, tmp_path: Path, request: pytest.FixtureRequest
