@@ -4,6 +4,7 @@
 #include "job/certificate_json.h"
 #include "job/job_json.h"
 #include "scheme/problem/problem.h"
+#include "job/inherited_keys.h"
 
 namespace parareal {
 
@@ -15,11 +16,9 @@ std::string format_slice_directory_name(int slice_index) {
 
 json format_slice_description(const pb::Job& job, int64_t end_step_index,
                               const pb::Certificate& certificate) {
-  const json document = format_job(job);
-  json keys{{kModelBundleKey, format_model_bundle(job.problem().model().bundle().digest(), "")}};
-  for (const char* key : {"model", "slots_per_solve", "step_multiple", "cpu_class"}) {
-    if (document.contains(key)) keys[key] = document.at(key);
-  }
+  json keys = format_inherited_keys(job.problem());
+  keys[kModelBundleKey] = format_model_bundle(job.problem().model().bundle().digest(), "");
+  keys["model"] = format_job(job).at("model");
   keys["model"].erase("inputs");
   json description{{"step", end_step_index},
                    {"sha256", format_hex(certificate.output().digest())},

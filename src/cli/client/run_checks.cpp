@@ -72,15 +72,16 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));
   for (const std::string& section : status.value("input_report", std::vector<std::string>()))
     job->add_input_report(section);
+  // The details of a plan have no run ID.
+  const std::string source =
+      status.contains("run_id") ? "run " + status.at("run_id").get<std::string>() : "the plan";
   if (status.contains("state_description") &&
       !parse_hex_message(status.at("state_description"), *job->mutable_state_description())) {
-    return make_error(ErrorCode::kDataLoss, "the state_description of run {} is invalid",
-                      status.at("run_id").get<std::string>());
+    return make_error(ErrorCode::kDataLoss, "the state_description of {} is invalid", source);
   }
   if (status.contains("model_description") &&
       !parse_hex_message(status.at("model_description"), *job->mutable_model_description())) {
-    return make_error(ErrorCode::kDataLoss, "the model_description of run {} is invalid",
-                      status.value("run_id", ""));
+    return make_error(ErrorCode::kDataLoss, "the model_description of {} is invalid", source);
   }
   pb::Problem& problem = *job->mutable_problem();
   problem.mutable_model()->set_version(status.at("model_version"));
@@ -88,18 +89,16 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
 
   nlohmann::json listed_job = format_job(*job);
   listed_job["model"] = status.at("job").at("model");
-  const auto scheme_options = problem.scheme_options();
-  const pb::ModelBundle listed_bundle = problem.model().bundle();
+  const pb::Problem listed_problem = problem;
   const bool is_parsed = parse_hex_message(status.at("problem"), problem);
-  *problem.mutable_scheme_options() = scheme_options;
-  restore_bundle(listed_bundle, status, *problem.mutable_model());
+  copy_unhashed_keys(listed_problem, problem);
+  restore_bundle(listed_problem.model().bundle(), status, *problem.mutable_model());
   const std::string digest = status.at("problem_sha256");
   if (is_parsed && format_hex(compute_problem_digest(problem)) == digest &&
       format_json(format_job(*job)) == format_json(listed_job)) {
     return job;
   }
-  return make_error(ErrorCode::kDataLoss, "the job of run {} does not have problem_sha256={}",
-                    status.at("run_id").get<std::string>(), digest);
+  return make_error(ErrorCode::kDataLoss, "the job of {} does not have problem_sha256={}", source, digest);
 }
 
 Result<std::vector<SavedSlice>> list_checked_slices(const RemoteRun& run,

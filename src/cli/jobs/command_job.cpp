@@ -19,7 +19,6 @@ using nlohmann::json;
 
 // A table with `command` is complete. Any other overrides single keys and variables.
 void inherit_command_keys(const pb::Problem& earlier, json& document) {
-  if (earlier.step_multiple() > 0) document.emplace("step_multiple", earlier.step_multiple());
   json& table = document["model"];
   if (table.contains("command")) return;
   const json earlier_table = format_command_model(earlier.model().command());

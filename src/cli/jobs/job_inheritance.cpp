@@ -6,6 +6,7 @@
 #include "job/output_json.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/output/output_plan.h"
+#include "job/inherited_keys.h"
 
 namespace parareal::cli {
 namespace {
@@ -14,7 +15,7 @@ using nlohmann::json;
 using Kind = ContinuationSource::Kind;
 
 // Loosens neither the default of `tolerance` nor a value that `document` gives.
-void inherit_tolerances(const pb::Problem& earlier, json& document) {
+void inherit_keys(const pb::Problem& earlier, bool starts_new_chain, json& document) {
   if (!document.contains("tolerances")) {
     const json given_tolerance = document.value("tolerance", json());
     for (const pb::VariableTolerance& variable : earlier.variable_tolerances()) {
@@ -22,15 +23,9 @@ void inherit_tolerances(const pb::Problem& earlier, json& document) {
         document["tolerances"][variable.name()] = variable.tolerance();
     }
   }
-  document.emplace("tolerance", std::min(earlier.tolerance(), kDefaultTolerance));
-}
-
-// The number of threads or ranks may affect the bits of the fine solver.
-void inherit_slot_count(const pb::Problem& earlier, json& document) {
-  if (earlier.model_memory_bytes() > 0)
-    document.emplace("memory_gib",
-                     std::ldexp(static_cast<double>(earlier.model_memory_bytes()), -30));
-  if (earlier.slots_per_solve() > 0) document.emplace("slots_per_solve", earlier.slots_per_solve());
+  json keys = format_inherited_keys(earlier);
+  if (starts_new_chain) keys.erase("cpu_class");
+  for (const auto& [key, value] : keys.items()) document.emplace(key, value);
 }
 
 Result<void> inherit_error_bound(double error_bound, const pb::Problem& earlier, json& document) {
@@ -117,10 +112,7 @@ Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& sour
   }
   if (!continuation.predecessor_run_id.empty())
     document["predecessor_run_id"] = continuation.predecessor_run_id;
-  inherit_slot_count(earlier, document);
-  if (!source.starts_new_chain && !earlier.cpu_class().empty())
-    document.emplace("cpu_class", earlier.cpu_class());
-  inherit_tolerances(earlier, document);
+  inherit_keys(earlier, source.starts_new_chain, document);
   inherit_output(earlier_job.job, document);
   if (source.kind == Kind::kRestartFile)
     RETURN_IF_ERROR(keep_repeated_inputs(rules, document["model"]["inputs"], earlier_job));

@@ -23,6 +23,7 @@ pb::Problem extract_requirements(const pb::Problem& problem) {
   requirements.mutable_scheme()->set_version(problem.scheme().version());
   requirements.set_cpu_class(problem.cpu_class());
   requirements.set_slots_per_solve(problem.slots_per_solve());
+  requirements.set_model_memory_bytes(problem.model_memory_bytes());
   requirements.set_state_size_bytes(problem.state_size_bytes());
   return requirements;
 }

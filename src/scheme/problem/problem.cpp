@@ -161,14 +161,19 @@ Result<void> validate_problem(const pb::Problem& problem) {
   return {};
 }
 
+void copy_unhashed_keys(const pb::Problem& source, pb::Problem& target) {
+  *target.mutable_scheme_options() = source.scheme_options();  // `scheme` holds their effect.
+  target.set_model_memory_bytes(source.model_memory_bytes());
+  if (!target.model().has_command()) return;
+  target.mutable_model()->mutable_command()->set_progress_timeout_s(
+      source.model().command().progress_timeout_s());
+}
+
 std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
-  canonical.clear_scheme_options();  // `scheme` holds their effect.
-  canonical.clear_model_memory_bytes();
+  copy_unhashed_keys(pb::Problem(), canonical);
   if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
   canonical.mutable_model()->clear_bundle();
-  if (problem.model().has_command())
-    canonical.mutable_model()->mutable_command()->clear_progress_timeout_s();
   if (problem.model().has_bundle() && !problem.model().bundle().is_attached())
     canonical.mutable_model()->mutable_bundle()->set_digest(problem.model().bundle().digest());
   auto& inputs = *canonical.mutable_model()->mutable_inputs();

@@ -26,8 +26,11 @@ Result<void> validate_problem(const pb::Problem& problem);
 // The limit for the input's values. That of a model's state may be lower.
 int64_t get_max_size_bytes(const pb::ModelInput& input);
 
-// The bytes that compute_problem_digest hashes: a Problem without `scheme_options` and
-// `model_memory_bytes`.
+// The only list of the job keys that a Problem stores, but that its digest does not cover.
+void copy_unhashed_keys(const pb::Problem& source, pb::Problem& target);
+
+// The bytes that compute_problem_digest hashes. They lack the keys of copy_unhashed_keys, the
+// scheme's reason, and all of the bundle but its digest.
 std::string serialize_canonical_problem(const pb::Problem& problem);
 
 // The identity of a complete problem's result.
