@@ -12,6 +12,7 @@
 #include "job/job_conditions.h"
 #include "protocol/placement/cpu_classes.h"
 #include "scheme/selection/model_id.h"
+#include "job/given_keys.h"
 
 namespace parareal::api {
 namespace {
@@ -182,6 +183,7 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
     pb::Job& job = batch->jobs[batch->completed_count++];
     // A queued job inherits its class when it starts, since its predecessor may have none yet.
     if (job.awaits_predecessor()) problem->problem.set_cpu_class(job.problem().cpu_class());
+    record_given_keys(job);
     *job.mutable_problem() = std::move(problem->problem);
     *job.mutable_state_description() = std::move(problem->state_description);
     if (auto& description = problem->model_description)

@@ -200,6 +200,8 @@ json format_job_details(const pb::Job& job) {
     details["state_description"] = format_hex(job.state_description().SerializeAsString());
   if (job.has_model_description())
     details["model_description"] = format_hex(job.model_description().SerializeAsString());
+  if (job.awaits_predecessor() && job.has_given_keys())
+    details["given_keys"] = format_hex(job.given_keys().SerializeAsString());
   if (!job.overrides_digest().empty())
     details["overrides_sha256"] = format_hex(job.overrides_digest());
   if (!job.input_report().empty()) details["input_report"] = job.input_report();

@@ -8,6 +8,7 @@
 #include "protocol/core/failure.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/state_perturbation.h"
+#include "job/given_keys.h"
 
 namespace parareal {
 namespace {
@@ -18,6 +19,9 @@ constexpr int kMaxFetchAttemptCount = 3;
 
 // The job that a client would submit now that `predecessor` is complete.
 Result<pb::Job> resolve_initial_state(pb::Job job, const pb::RunStatus& predecessor) {
+  revert_to_given_keys(job);
+  if (job.inherits_model_keys())
+    inherit_model_keys(predecessor.job().problem(), *job.mutable_problem());
   api::set_initial_state(predecessor.slices().rbegin()->certificate().output(),
                          *job.mutable_problem());
   return parse_job(format_submittable_job(std::move(job)));

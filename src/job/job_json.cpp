@@ -191,6 +191,9 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
   }
   job.set_inherits_output(reader.get_boolean("inherits_output", false));
   job.set_inherits_edges(reader.get_boolean("inherits_edges", false));
+  job.set_inherits_model_keys(reader.get_boolean("inherits_model_keys", false));
+  if (job.inherits_model_keys() && !job.awaits_predecessor())
+    reader.refuse_value("inherits_model_keys", "it only with awaits_predecessor");
   if (job.awaits_predecessor() && job.predecessor_run_id().empty()) {
     reader.refuse_value("predecessor_run_id", "a run ID, since awaits_predecessor is true");
   }
@@ -294,13 +297,13 @@ pb::Job read_job(JsonReader& reader, const json& document) {
 }
 
 // A client derives these from a job file, whose author does not need them.
-constexpr std::array<std::string_view, 12> kClientKeys{
+constexpr std::array<std::string_view, 13> kClientKeys{
     "model_bundle",          "optional_model_keys",
     "predecessor_run_id",    "awaits_predecessor",
     "inherited_error_bound", "inherits_output",
     "inherits_edges",        "predecessor_slice",
     "min_client_format",     "initial_state_description",
-    "data_set_ids",          "predecessor_perturbation"};
+    "data_set_ids",          "predecessor_perturbation", "inherits_model_keys"};
 
 }  // namespace
 
@@ -343,6 +346,7 @@ json format_job(const pb::Job& job) {
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
   if (!job.predecessor_run_id().empty()) document["predecessor_run_id"] = job.predecessor_run_id();
   if (job.awaits_predecessor()) document["awaits_predecessor"] = true;
+  if (job.awaits_predecessor() && job.inherits_model_keys()) document["inherits_model_keys"] = true;
   if (job.awaits_predecessor() && job.has_predecessor_perturbation()) {
     document["predecessor_perturbation"] =
         format_perturbation(decode_perturbation(job.predecessor_perturbation()));

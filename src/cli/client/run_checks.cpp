@@ -83,6 +83,10 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
       !parse_hex_message(status.at("model_description"), *job->mutable_model_description())) {
     return make_error(ErrorCode::kDataLoss, "the model_description of {} is invalid", source);
   }
+  if (status.contains("given_keys") &&
+      !parse_hex_message(status.at("given_keys"), *job->mutable_given_keys())) {
+    return make_error(ErrorCode::kDataLoss, "the given_keys of {} are invalid", source);
+  }
   pb::Problem& problem = *job->mutable_problem();
   problem.mutable_model()->set_version(status.at("model_version"));
   if (!status.contains("problem")) return job;

@@ -14,6 +14,7 @@
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
+#include "job/given_keys.h"
 
 namespace parareal::cli {
 namespace {
@@ -71,6 +72,7 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
   Continuation start;
   start.step_index = problem.first_step_index() + problem.step_count();
   start.earlier_job = *earlier_job;
+  revert_to_given_keys(start.earlier_job->job);
   if (needs_final_state) return start;
 
   Result<std::vector<SavedSlice>> slices = std::vector<SavedSlice>();

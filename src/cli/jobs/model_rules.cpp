@@ -65,19 +65,18 @@ class PluginRules : public ModelRules {
     return inputs.contains(name) || is_later_part(name) ? "" : name;
   }
 
-  Result<void> inherit_keys(const LoadedJob& earlier_job, const json& earlier_table, json& document,
+  Result<void> inherit_keys(const LoadedJob&, const json& earlier_table, json& document,
                             const LoadedJob& job) const override {
     const KeySet given_keys = list_keys(document["model"]);
     const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
     document["model"].erase(kDataFilesDigestKey);
-    // A changed key may disable an option. Its keys stay in the job for a run that enables it
-    // again.
-    const auto& unread_keys = earlier_job.get_problem().model().optional_keys();
-    KeySet optional_keys = changed_keys.empty() ? KeySet(unread_keys.begin(), unread_keys.end())
-                                                : list_keys(earlier_table);
+    // A changed key, or the input initial_state, may disable an option. Its keys stay in the job for
+    // a run that enables it again.
+    KeySet optional_keys = list_keys(earlier_table);
     for (const std::string& key : given_keys) optional_keys.erase(key);
     optional_keys.erase(kDataFilesDigestKey);
     document["optional_model_keys"] = optional_keys;
+    if (document.contains("awaits_predecessor")) document["inherits_model_keys"] = true;
     return check_plugin_keys(changed_keys, document, job);
   }
 

@@ -43,6 +43,9 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_predecessor_perturbation();
   copy.clear_inherits_output();
   copy.clear_inherits_edges();
+  copy.clear_inherits_model_keys();
+  copy.clear_given_keys();
+  copy.clear_unfinished_ancestors();
   copy.clear_is_sampling_explicit();
   copy.clear_state_description();
   copy.clear_model_description();
@@ -155,6 +158,28 @@ bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
          job.predecessor_run_id() == stored_job.predecessor_run_id();
 }
 
+// The model keys that the start of a queued job derives, unless the submission sets them.
+std::set<std::string> find_derived_keys(const pb::ClientRequest::Submit& submission,
+                                        const pb::Job& stored_job) {
+  std::set<std::string> keys;
+  if (!stored_job.has_given_keys()) return keys;
+  for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters())
+    keys.insert(parameter.key());
+  // A client also sets what it inherits from a predecessor that has started since.
+  const bool repeats_file = repeats_queued_job_file(submission.job(), stored_job);
+  for (const pb::ModelParameter& parameter : submission.job().problem().model().parameters()) {
+    if (repeats_file ||
+        std::ranges::count(submission.defaulted_parameter_keys(), parameter.key()) > 0) {
+      keys.insert(parameter.key());
+    } else {
+      keys.erase(parameter.key());
+    }
+  }
+  for (const pb::ModelParameter& parameter : stored_job.given_keys().model().parameters())
+    keys.erase(parameter.key());
+  return keys;
+}
+
 }  // namespace
 
 std::string get_initial_state_digest(const pb::Problem& problem) {
@@ -193,6 +218,10 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
       omitted_keys.insert(parameter.key());
     }
     added_keys.erase(parameter.key());
+  }
+  for (const std::string& key : find_derived_keys(submission, stored_job)) {
+    added_keys.insert(key);
+    omitted_keys.insert(key);
   }
   added_keys.insert(kDataFilesDigestKey);
   omitted_keys.insert(kDataFilesDigestKey);
