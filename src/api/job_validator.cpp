@@ -9,10 +9,10 @@
 #include "api/node_client.h"
 #include "api/series_parts.h"
 #include "job/duration.h"
+#include "job/given_keys.h"
 #include "job/job_conditions.h"
 #include "protocol/placement/cpu_classes.h"
 #include "scheme/selection/model_id.h"
-#include "job/given_keys.h"
 
 namespace parareal::api {
 namespace {

@@ -92,7 +92,7 @@ std::optional<double> find_predecessor_bound(const pb::Job& job, const pb::RunSt
   if (!slice_index) return std::nullopt;
   const double bound =
       list_total_error_bounds(predecessor, earlier_job.inherited_error_bound())[*slice_index];
-  if (!check_inheritable_bound(earlier_job, predecessor.failure().code(), bound))
+  if (!check_inheritable_bound(earlier_job, predecessor.disproving_failure_code(), bound))
     return std::nullopt;
   return convert_error_bound(bound, earlier_job.problem(), job.problem());
 }
@@ -145,6 +145,13 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));
+  // Keeps an ancestor whose failure is already known, since this job's bounds rest on it too.
+  *job.mutable_unfinished_ancestors() = predecessor->unfinished_ancestors();
+  if (job.awaits_predecessor() || predecessor->state() == pb::RUN_STATE_COMPLETE) return;
+  if (predecessor->state() != pb::RUN_STATE_RUNNING && bound) return;
+  pb::UnfinishedAncestor& ancestor = *job.add_unfinished_ancestors();
+  ancestor.set_run_id(predecessor->run_id());
+  ancestor.set_error_bound(job.inherited_error_bound());
 }
 
 Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>& predecessor) {

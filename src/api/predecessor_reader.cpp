@@ -9,6 +9,7 @@
 #include "common/input_parts.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/model/state_description.h"
 #include "scheme/selection/model_id.h"
 
@@ -74,8 +75,27 @@ void PredecessorReader::add_state_description(pb::RunStatus run,
   derive_state_description(run, job->problem(), /*input_index=*/0, callback);
 }
 
+void PredecessorReader::add_ancestor_failure(pb::RunStatus run, int ancestor_index,
+                                             const Callback<pb::RunStatus>& callback) {
+  if (ancestor_index == run.unfinished_ancestors_size()) return callback(std::move(run));
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(run.unfinished_ancestors(ancestor_index).run_id());
+  auto handle_answer = [this, run = std::move(run), ancestor_index,
+                        callback](const Result<pb::ClientResponse>& answer) mutable {
+    if (!answer && answer.error().code != ErrorCode::kNotFound) return callback(answer.error());
+    const std::string code = answer ? answer->run().disproving_failure_code() : "";
+    if (!disproves_bound(code, run.unfinished_ancestors(ancestor_index).error_bound()))
+      return add_ancestor_failure(std::move(run), ancestor_index + 1, callback);
+    run.set_disproving_failure_code(code);
+    callback(std::move(run));
+  };
+  send_node_request(backend_, request, std::move(handle_answer));
+}
+
 void PredecessorReader::add_inherited_error(pb::RunStatus run,
                                             const Callback<pb::RunStatus>& callback) {
+  if (!run.unfinished_ancestors().empty())
+    return add_ancestor_failure(std::move(run), /*ancestor_index=*/0, callback);
   if (!run.has_unknown_initial_error()) return callback(std::move(run));
   const auto handle_answer = [this, run, callback](const Result<pb::ClientResponse>& answer) {
     if (!answer) return callback(answer.error());

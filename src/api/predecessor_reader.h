@@ -24,11 +24,14 @@ class PredecessorReader {
   void complete_predecessor(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // Adds the inherited error to the bounds and the job of a continuation that was stored without
   // it. If it is unknown, the job stays as it is, and the bounds become the largest finite double.
+  // Also sets disproving_failure_code if one of the run's unfinished_ancestors has failed since.
   void add_inherited_error(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
 
  private:
   using OptionalBound = std::optional<double>;
 
+  void add_ancestor_failure(pb::RunStatus run, int ancestor_index,
+                            const Callback<pb::RunStatus>& callback);
   // `run` has its job. Only the built-in model is known to be the one that solved it.
   void add_state_description(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // `run` has its job.

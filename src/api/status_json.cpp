@@ -13,6 +13,7 @@
 #include "job/json_reader.h"
 #include "protocol/core/node_config.h"
 #include "protocol/queue/index_entry.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
 #include "scheme/selection/model_id.h"
@@ -41,6 +42,8 @@ json format_outcome(const pb::RunStatus& run) {
   if (run.state() == pb::RUN_STATE_FAILED) {
     document["error"] = {{"code", run.failure().code()}, {"message", run.failure().message()}};
   }
+  if (!run.disproving_failure_code().empty())
+    document["bounds_disproved_by"] = run.disproving_failure_code();
   return document;
 }
 
@@ -121,13 +124,14 @@ json format_run(const pb::RunStatus& run) {
   json document = format_brief_run(run);
   if (run.is_unavailable()) return document;
   document.update(format_outcome(run));
-  document.update({{"step_count", run.step_count()},
-                   {"tolerance", run.tolerance()},
-                   {"problem_sha256", format_hex(run.problem_digest())},
-                   {"record_holders", run.record_holder_names()},
-                   {"error_bound", run.error_bound()},
-                   {"work_ratio", run.work_ratio()},
-                   {"degraded_slice_count", run.degraded_slice_count()}});
+  document.update(
+      {{"step_count", run.step_count()},
+       {"tolerance", run.tolerance()},
+       {"problem_sha256", format_hex(run.problem_digest())},
+       {"record_holders", run.record_holder_names()},
+       {"error_bound", get_valid_bound(run.disproving_failure_code(), run.error_bound())},
+       {"work_ratio", run.work_ratio()},
+       {"degraded_slice_count", run.degraded_slice_count()}});
   if (run.deadline_at_ms() > 0) {
     document["deadline"] = format_deadline(run.deadline_at_ms());
     document["deadline_at_ms"] = run.deadline_at_ms();
@@ -252,11 +256,13 @@ json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluste
   json& slices = document["slices"] = json::array();
   for (const pb::SavedSlice& saved_slice : run.slices()) {
     json& slice = slices.emplace_back(format_certificate(saved_slice.certificate()));
-    if (const int index = static_cast<int>(slices.size()) - 1;
-        index < run.total_error_bounds_size()) {
-      slice["own_error_bound"] = saved_slice.certificate().error_bound();
-      slice["error_bound"] = run.total_error_bounds(index);
-    }
+    const int index = static_cast<int>(slices.size()) - 1;
+    const bool inherits_error = index < run.total_error_bounds_size();
+    const double own_bound = saved_slice.certificate().error_bound();
+    const double bound = get_valid_bound(
+        run.disproving_failure_code(), inherits_error ? run.total_error_bounds(index) : own_bound);
+    if (inherits_error || bound != own_bound)
+      slice.update({{"own_error_bound", own_bound}, {"error_bound", bound}});
     slice["saved_at_ms"] = saved_slice.saved_at_ms();
     if (saved_slice.is_output_released()) slice["released"] = true;
     if (saved_slice.is_start_state_released()) slice["start_released"] = true;

@@ -3,12 +3,12 @@
 #include <nlohmann/json.hpp>
 
 #include "api/predecessor.h"
+#include "job/given_keys.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "protocol/core/failure.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/state_perturbation.h"
-#include "job/given_keys.h"
 
 namespace parareal {
 namespace {

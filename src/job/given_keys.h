@@ -1,5 +1,5 @@
-// Keeps the keys that a queued job gives apart from the defaults of its validation, which saw only a
-// placeholder of the initial state. They are the model's parameters and optional keys,
+// Keeps the keys that a queued job gives apart from the defaults of its validation, which saw only
+// a placeholder of the initial state. They are the model's parameters and optional keys,
 // slots_per_solve and the [output] table.
 #pragma once
 

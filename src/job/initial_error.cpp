@@ -1,5 +1,6 @@
 #include "job/initial_error.h"
 
+#include "scheme/certificate/disproof.h"
 #include "scheme/model/state_description.h"
 
 namespace parareal {
@@ -24,16 +25,13 @@ bool lacks_inherited_error_bound(const pb::Job& job) {
 
 Result<void> check_inheritable_bound(const pb::Job& job, std::string_view failure_code,
                                      double error_bound) {
-  // A bound of 0 does not rest on the model's growth bound.
-  const bool is_disproved = failure_code == "nondeterministic_model" ||
-                            failure_code == "split_changes_result" ||
-                            (failure_code == "error_bound_contradicted" && error_bound > 0);
+  const bool is_disproved = disproves_bound(failure_code, error_bound);
   if (!is_disproved && !lacks_inherited_error_bound(job)) return {};
   return make_error(
       ErrorCode::kConflict,
       "the error of the run's states is unknown, because {}; to take one as the exact initial "
       "state of a new chain, set new_chain = true in continue_from = {{ run, slice }}",
-      is_disproved ? fmt::format("its failure {} disproves their bounds", failure_code)
+      is_disproved ? fmt::format("the failure {} disproves their bounds", failure_code)
                    : "it stored no inherited bound and its predecessor is deleted");
 }
 

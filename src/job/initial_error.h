@@ -15,7 +15,7 @@ Result<void> require_inherited_error_bound(const pb::Job& job);
 bool lacks_inherited_error_bound(const pb::Job& job);
 
 // Fails unless a continuation may inherit `error_bound`, the total bound of a saved slice of `job`.
-// `failure_code` is empty unless its run has failed.
+// `failure_code` is the disproving_failure_code of its run.
 Result<void> check_inheritable_bound(const pb::Job& job, std::string_view failure_code,
                                      double error_bound);
 

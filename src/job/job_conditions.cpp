@@ -15,6 +15,14 @@ Result<void> inherit_output_rules(pb::Job& job) {
   return inherit_period_rules(earlier, *job.mutable_problem());
 }
 
+// Even a sequential run propagates an inherited error with the model's growth bound.
+void probe_inherited_bound(pb::Job& job) {
+  if (job.inherited_error_bound() > 0 && job.problem().has_error_bounds() &&
+      !has_proved_model(job.problem())) {
+    job.mutable_problem()->mutable_scheme()->set_probes_growth_bound(true);
+  }
+}
+
 }  // namespace
 
 pb::StateDescription get_state_description(const pb::Job& job) {
@@ -46,6 +54,7 @@ Result<void> consume_job_conditions(pb::Job& job) {
       job.initial_state_description(), job.state_description(), job.problem().first_step_index());
   if (checked) checked = inherit_output_rules(job);
   job.clear_initial_state_description();
+  probe_inherited_bound(job);
   return checked;
 }
 

@@ -21,7 +21,8 @@ bool lacks_placeholder(const pb::Job& job);
 pb::Problem extend_to_step_zero(pb::Problem problem);
 
 // Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
-// gives the job the output periods of the run that it continues.
+// gives the job the output periods of the run that it continues, and probes if it inherits an
+// error.
 Result<void> consume_job_conditions(pb::Job& job);
 
 }  // namespace parareal

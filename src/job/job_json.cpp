@@ -303,7 +303,8 @@ constexpr std::array<std::string_view, 13> kClientKeys{
     "inherited_error_bound", "inherits_output",
     "inherits_edges",        "predecessor_slice",
     "min_client_format",     "initial_state_description",
-    "data_set_ids",          "predecessor_perturbation", "inherits_model_keys"};
+    "data_set_ids",          "predecessor_perturbation",
+    "inherits_model_keys"};
 
 }  // namespace
 

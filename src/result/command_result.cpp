@@ -2,9 +2,9 @@
 
 #include "job/bundle_json.h"
 #include "job/certificate_json.h"
+#include "job/inherited_keys.h"
 #include "job/job_json.h"
 #include "scheme/problem/problem.h"
-#include "job/inherited_keys.h"
 
 namespace parareal {
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "job/job_json.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
@@ -46,13 +47,15 @@ Result<ResultDescription> describe_result(const pb::Job& job, const std::string&
 
 std::vector<CertifiedSlice> certify_slices(const pb::Job& job,
                                            std::span<const pb::Certificate> certificates,
-                                           const pb::Problem& target_problem) {
+                                           const pb::Problem& target_problem,
+                                           std::string_view failure_code) {
   const std::vector<double> bounds =
       compute_total_error_bounds(job.problem(), job.inherited_error_bound(), certificates);
   std::vector<CertifiedSlice> slices(certificates.size());
   for (int index = 0; index < std::ssize(slices); ++index) {
     slices[index] = {certificates[index], get_end_step_index(job.problem(), index),
-                     convert_error_bound(bounds[index], job.problem(), target_problem)};
+                     get_valid_bound(failure_code, convert_error_bound(bounds[index], job.problem(),
+                                                                       target_problem))};
   }
   return slices;
 }

@@ -20,8 +20,10 @@ Result<ResultDescription> describe_result(const pb::Job& job, const std::string&
                                           double step_duration_s);
 
 // Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.
+// `failure_code` is the run's disproving_failure_code.
 std::vector<CertifiedSlice> certify_slices(const pb::Job& job,
                                            std::span<const pb::Certificate> certificates,
-                                           const pb::Problem& target_problem);
+                                           const pb::Problem& target_problem,
+                                           std::string_view failure_code = {});
 
 }  // namespace parareal

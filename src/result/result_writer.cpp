@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "result/field_names.h"
@@ -314,6 +315,7 @@ struct ResultWriter::State {
         }
         bound = std::max(bound, scale_bound(variable_bound, 1 / variable.scale));
       }
+      bound = std::min(bound, std::numeric_limits<double>::max());  // JSON has no infinity.
       write_scalar(error_bound_variable, record_index, bound);
       max_error_bound = std::max(max_error_bound, bound);
       for (size_t index = 0; index < summary.integral_rounding_bounds.size(); ++index) {

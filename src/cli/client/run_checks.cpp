@@ -102,7 +102,8 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
       format_json(format_job(*job)) == format_json(listed_job)) {
     return job;
   }
-  return make_error(ErrorCode::kDataLoss, "the job of {} does not have problem_sha256={}", source, digest);
+  return make_error(ErrorCode::kDataLoss, "the job of {} does not have problem_sha256={}", source,
+                    digest);
 }
 
 Result<std::vector<SavedSlice>> list_checked_slices(const RemoteRun& run,

@@ -8,13 +8,13 @@
 #include "cli/jobs/resubmission.h"
 #include "common/file.h"
 #include "common/limits.h"
+#include "job/given_keys.h"
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
 #include "job/slice_selector.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
-#include "job/given_keys.h"
 
 namespace parareal::cli {
 namespace {
@@ -89,7 +89,7 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
                                                  list_certificates(*slices))[*slice_index];
   if (!source.starts_new_chain) {
     RETURN_IF_ERROR(check_inheritable_bound(
-        earlier_job->job, status->value(json::json_pointer("/error/code"), ""), start.error_bound));
+        earlier_job->job, status->value("bounds_disproved_by", ""), start.error_bound));
   }
   const SavedSlice& slice = (*slices)[*slice_index];
   if (has_command_model(problem)) {

@@ -1,12 +1,12 @@
 #include "cli/jobs/job_inheritance.h"
 
 #include "cli/jobs/model_inheritance.h"
+#include "job/inherited_keys.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/output_json.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/output/output_plan.h"
-#include "job/inherited_keys.h"
 
 namespace parareal::cli {
 namespace {

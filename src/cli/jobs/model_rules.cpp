@@ -70,8 +70,8 @@ class PluginRules : public ModelRules {
     const KeySet given_keys = list_keys(document["model"]);
     const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
     document["model"].erase(kDataFilesDigestKey);
-    // A changed key, or the input initial_state, may disable an option. Its keys stay in the job for
-    // a run that enables it again.
+    // A changed key, or the input initial_state, may disable an option. Its keys stay in the job
+    // for a run that enables it again.
     KeySet optional_keys = list_keys(earlier_table);
     for (const std::string& key : given_keys) optional_keys.erase(key);
     optional_keys.erase(kDataFilesDigestKey);

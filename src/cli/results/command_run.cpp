@@ -4,6 +4,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "result/command_result.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/model/state_description.h"
 
 namespace parareal::cli {
@@ -136,8 +137,9 @@ Result<json> fetch_command_result(std::span<const SavedResult> results,
                   last.get_slices().size(), last.get_job().get_problem().slice_count());
   Result<json> summary = (*output)->finish(description, last.is_partial() ? partial_label : "");
   if (!summary) return summary;
-  summary->update(
-      {{"run_id", last.get_run().get_id()}, {"slice_count", slices.size()}, {"error_bound", 0.0}});
+  summary->update({{"run_id", last.get_run().get_id()},
+                   {"slice_count", slices.size()},
+                   {"error_bound", get_valid_bound(last.get_disproving_failure(), 0)}});
   return summary;
 }
 

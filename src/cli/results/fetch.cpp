@@ -1,6 +1,7 @@
 #include "cli/results/fetch.h"
 
 #include "cli/results/command_run.h"
+#include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "common/large_blob.h"
 #include "protocol/slices/thinning.h"
@@ -171,6 +172,8 @@ Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read
   RETURN_IF_ERROR(chain);
   output_options.steps.released_steps = list_released_steps(*chain);
   SavedResult& last = chain->results.back();
+  if (const Result<void> checked = last.check_bounds_hold(); !checked)
+    print_warnings(last.get_job().source, {checked.error().message});
   if (has_command_model(last.get_job().get_problem()))
     return fetch_command_result(chain->results, output_options);
   const Result<ModelDescription> model =
@@ -190,7 +193,7 @@ Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read
     const StepSelection steps = &result == &last ? selection : selection.select_in_earlier_run();
     RETURN_IF_ERROR(write_run(result, steps, static_cast<int>(slices.size()), **output));
     std::ranges::move(certify_slices(result.get_job().job, list_certificates(result.get_slices()),
-                                     last.get_job().get_problem()),
+                                     last.get_job().get_problem(), result.get_disproving_failure()),
                       std::back_inserter(slices));
   }
   Result<nlohmann::json> summary = (*output)->finish(slices);

@@ -13,6 +13,8 @@
 #include "job/certificate_json.h"
 #include "job/initial_error.h"
 #include "job/job_warnings.h"
+#include "scheme/machines/bound_probes.h"
+#include "scheme/model/task_execution.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
@@ -68,13 +70,36 @@ class BackgroundWriter {
   std::future<Result<void>> pending_write_;  // Its destructor waits, so it is declared last.
 };
 
-Result<void> write_serial_states(ModelInstance& model, const pb::Problem& problem,
-                                 ResultOutput& output) {
+// Runs the probes that a slice machine would, since an inherited error grows with the bound.
+Result<void> probe_slice(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                         std::span<const double> state) {
+  for (const pb::Task& task : make_probe_tasks(problem, slice_index, pb::Blob())) {
+    const TaskOutput probe = execute_task(model, problem, task, {&state, 1});
+    RETURN_IF_ERROR(probe.validity);
+    if (probe.result.contradiction().empty()) continue;
+    return make_error(ErrorCode::kModelFailure,
+                      "error_bound_contradicted: a probe contradicts the growth bound of model {}, "
+                      "on which the bound of the inherited error rests: {}",
+                      problem.model().name(), probe.result.contradiction());
+  }
+  return {};
+}
+
+Result<void> write_serial_states(ModelInstance& model, const pb::Job& job, ResultOutput& output) {
+  const pb::Problem& problem = job.problem();
   std::vector<double> state(model.get_info().value_count);
   RETURN_IF_ERROR(model.write_initial_state(state));
   BackgroundWriter writer(output);
   int64_t state_step = problem.first_step_index();
+  int probed_slice_index = -1;
+  const auto probe_at_boundary = [&]() -> Result<void> {
+    const int index = find_slice_index(problem, state_step);
+    if (job.inherited_error_bound() == 0 || std::exchange(probed_slice_index, index) == index)
+      return {};
+    return probe_slice(model, problem, index, state);
+  };
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
+    RETURN_IF_ERROR(probe_at_boundary());
     if (output.needs_diagnostics()) {  // Only ends of slices are then selected.
       Result<std::vector<double>> diagnostics = advance_and_sample(
           problem, slice_index, state,
@@ -87,6 +112,7 @@ Result<void> write_serial_states(ModelInstance& model, const pb::Problem& proble
     for (const int64_t step : output.get_steps().list_steps(problem, slice_index)) {
       while (state_step < step) {
         RETURN_IF_ERROR(check_interrupt());
+        RETURN_IF_ERROR(probe_at_boundary());
         const int64_t end_step =
             std::min(step, get_end_step_index(problem, find_slice_index(problem, state_step)));
         RETURN_IF_ERROR(model.advance_fine(state, state_step, end_step - state_step));
@@ -132,7 +158,7 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
   if (output.needs_diagnostics()) print_warnings(job.source, get_output_warnings(job.job));
-  RETURN_IF_ERROR(write_serial_states(**model, problem, output));
+  RETURN_IF_ERROR(write_serial_states(**model, job.job, output));
   RETURN_IF_ERROR((*model)->check_results());
   // A serial solve has no jump, so its only error is the inherited one.
   std::vector<pb::Certificate> certificates(

@@ -11,6 +11,7 @@
 #include "job/job_conditions.h"
 #include "job/slice_selector.h"
 #include "protocol/slices/thinning.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -94,11 +95,23 @@ int SavedResult::find_regeneration_start(int slice_index) const {
   return slice_index;
 }
 
+double SavedResult::get_max_error_bound() const {
+  double bound = job_.job.inherited_error_bound();
+  for (const SavedSlice& slice : slices_) bound = std::max(bound, slice.certificate.error_bound());
+  return bound;
+}
+
 Result<void> SavedResult::check_inheritable_bounds() const {
-  const double own_bound = slices_.empty() ? 0 : slices_.back().certificate.error_bound();
-  return check_inheritable_bound(job_.job,
-                                 status_.value(nlohmann::json::json_pointer("/error/code"), ""),
-                                 job_.job.inherited_error_bound() + own_bound);
+  return check_inheritable_bound(job_.job, get_disproving_failure(), get_max_error_bound());
+}
+
+Result<void> SavedResult::check_bounds_hold() const {
+  if (slices_.empty() || !disproves_bound(get_disproving_failure(), get_max_error_bound()))
+    return {};
+  return make_error(ErrorCode::kModelFailure,
+                    "the states of run {} have no error bound: the failure {}, of that run or of "
+                    "one that it retries or continues, disproves their certificates",
+                    run_.get_id(), get_disproving_failure());
 }
 
 Result<void> SavedResult::download_inputs() {

@@ -35,6 +35,10 @@ class SavedResult {
   void truncate_slices(int slice_count) { slices_.resize(slice_count); }
   // Applies check_inheritable_bound to the slices.
   Result<void> check_inheritable_bounds() const;
+  // Fails if get_disproving_failure disproves the bound of one of the slices.
+  Result<void> check_bounds_hold() const;
+  // See RunStatus.disproving_failure_code.
+  std::string get_disproving_failure() const { return status_.value("bounds_disproved_by", ""); }
 
   // Without it, a model downloads each later part of a split input when it reads it.
   Result<void> download_all_inputs();
@@ -78,6 +82,8 @@ class SavedResult {
   SavedResult(RemoteRun run, ReadOptions options)
       : run_(std::move(run)), options_(std::move(options)) {}
 
+  // Positive exactly if a slice's total bound is.
+  double get_max_error_bound() const;
   int get_thinned_slice_count() const;
   Result<void> download_inputs();
 

@@ -250,6 +250,7 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
                         {"error_bound", 0.0}};
   // A queued run has no slices, and no initial state, which `create` may require.
   if (slice_count == 0) return report;
+  RETURN_IF_ERROR(result.check_bounds_hold());
   if (has_command_model(problem)) return verify_command_result(result, options, report);
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));

@@ -13,6 +13,7 @@
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/slices/slice_replicator.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 
@@ -144,6 +145,16 @@ void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
   status.mutable_total_error_bounds()->Assign(bounds.end() - status.slices_size(), bounds.end());
 }
 
+// A retry repeats the computation that has failed, so only its completion clears the doubt.
+void add_disproving_failure(const pb::Job& job, pb::RunStatus& status) {
+  *status.mutable_unfinished_ancestors() = job.unfinished_ancestors();
+  if (disproves_bound(status.failure().code(), /*error_bound=*/1)) {
+    status.set_disproving_failure_code(status.failure().code());
+  } else if (status.state() != pb::RUN_STATE_COMPLETE) {
+    status.set_disproving_failure_code(job.retry_source().disproving_failure_code());
+  }
+}
+
 }  // namespace
 
 pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
@@ -192,6 +203,7 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   }
   status.set_node_reference_count(reference_count);
   add_inherited_error(state, status);
+  add_disproving_failure(state.get_job(), status);
   if (step_count > 0) status.set_work_ratio(work / step_count);
   return status;
 }

@@ -1,7 +1,5 @@
 #include "protocol/requests/run_retry.h"
 
-#include <algorithm>
-#include <array>
 #include <memory>
 
 #include "common/run_id.h"
@@ -12,10 +10,6 @@
 
 namespace parareal {
 namespace {
-
-// After these failures, a saved slice may differ from what a correct computation gives.
-constexpr std::array<std::string_view, 3> kUntrustedFailureCodes{
-    "nondeterministic_model", "split_changes_result", "duplicate_run"};
 
 bool is_retryable(const pb::RunStatus& run) {
   return run.state() == pb::RUN_STATE_FAILED || run.state() == pb::RUN_STATE_CANCELLED;
@@ -32,8 +26,11 @@ pb::Job make_retry_job(const pb::RunStatus& source) {
   pb::RetrySource& retry = *job.mutable_retry_source();
   retry.set_run_id(source.run_id());
   retry.set_definition_hash(definition_hash);
-  const bool is_trusted = std::ranges::count(kUntrustedFailureCodes, source.failure().code()) == 0;
-  retry.set_reused_slice_count(is_trusted ? source.accepted_count() : 0);
+  const std::string& disproving_code = source.disproving_failure_code();
+  retry.set_reused_slice_count(disproving_code.empty() ? source.accepted_count() : 0);
+  // The new request ID removes the cause of duplicate_run.
+  const bool is_duplicate = disproving_code == make_duplicate_run_failure().code();
+  retry.set_disproving_failure_code(is_duplicate ? "" : disproving_code);
   retry.set_retry_count(retry.retry_count() + 1);
   return job;
 }

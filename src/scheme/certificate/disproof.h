@@ -1,0 +1,15 @@
+// Which failures of a run disprove the error bounds of its saved slices.
+#pragma once
+
+#include <string_view>
+
+namespace parareal {
+
+// Whether a slice with the total bound `error_bound` may be further from the serial solve.
+// `failure_code` may be empty.
+bool disproves_bound(std::string_view failure_code, double error_bound);
+
+// Returns `error_bound` or, if it is disproved, the largest finite double, which means no bound.
+double get_valid_bound(std::string_view failure_code, double error_bound);
+
+}  // namespace parareal
