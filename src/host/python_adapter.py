@@ -80,6 +80,11 @@ class Message(NamedTuple):
     texts: Sequence[str] = ()
 
 
+# Guards the socket and the transfer buffer. A model may make callbacks on several threads, and
+# those of a thread that outlives a call wait for the next call.
+channel_lock = threading.RLock()
+
+
 def read_bytes(size_bytes: int) -> bytes:
     content = b""
     while len(content) < size_bytes:
@@ -115,8 +120,9 @@ def receive_message() -> Message:
 
 def exchange_messages(message: Message) -> Message:
     """Sends `message` and returns the service's next one."""
-    send_messages(message)
-    return receive_message()
+    with channel_lock:
+        send_messages(message)
+        return receive_message()
 
 
 mapped_buffers: dict[int, Values] = {}
@@ -132,6 +138,18 @@ def map_values(descriptor: int, value_count: int) -> Values:
     return mapped_buffers[descriptor][:value_count]
 
 
+def convert_array(values: ArrayLike, description: str) -> NDArray[Any]:
+    """As np.asarray, which would expose the arbitrary numbers beneath a mask."""
+    if type(values) is np.ndarray:
+        return values
+    if np.ma.is_masked(array := np.ma.asarray(values)):
+        raise ValueError(
+            f"{description} has {np.ma.count_masked(array)} masked values; expected numbers, as "
+            "from numpy.ma.filled"
+        )
+    return np.asarray(array)
+
+
 class Field(NamedTuple):
     dimensions: dict[str, int]
     labels: tuple[str, str]
@@ -141,8 +159,6 @@ class Field(NamedTuple):
 
 class InputRecords:
     """An input whose first axis can be indexed or sliced during a solve, which reads a copy."""
-
-    _channel_lock = threading.Lock()
 
     def __init__(self, name: str, shape: Sequence[int]) -> None:
         self.name = name
@@ -155,6 +171,10 @@ class InputRecords:
     def __getitem__(self, key: int | slice) -> Values:
         try:
             indexes = range(len(self))[key]
+            # A list would clip the range, and the steps beyond the input would lack their records.
+            limits = (key.start, key.stop) if isinstance(key, slice) else ()
+            if any(limit is not None and abs(limit) > len(self) for limit in limits):
+                raise IndexError
         except IndexError:
             raise IndexError(f"{self.name!r} has {len(self)} records; got index {key}") from None
         if isinstance(indexes, int):
@@ -169,7 +189,7 @@ class InputRecords:
         record_size = math.prod(self.shape[1:])
         integers = [first_index * record_size, record_count * record_size]
         request = Message(Kind.READ_INPUT_RANGE, integers, texts=[self.name])
-        with self._channel_lock:
+        with channel_lock:
             if exchange_messages(request).integers[0] != 0:
                 raise RuntimeError(f"cannot read record {first_index} of {self.name!r}")
             values = map_values(TRANSFER_BUFFER_DESCRIPTOR, record_count * record_size)
@@ -210,9 +230,10 @@ class Config:
         return self._call_getter(Kind.GET_TEXT, key, default).texts[0]
 
     def get_input(self, name: str) -> Values | None:
-        if not (shape := self._call_getter(Kind.GET_INPUT, name).integers):
-            return None
-        return map_values(TRANSFER_BUFFER_DESCRIPTOR, math.prod(shape)).reshape(shape).copy()
+        with channel_lock:
+            if not (shape := self._call_getter(Kind.GET_INPUT, name).integers):
+                return None
+            return map_values(TRANSFER_BUFFER_DESCRIPTOR, math.prod(shape)).reshape(shape).copy()
 
     def open_input(self, name: str) -> InputRecords | None:
         shape = self._call_getter(Kind.GET_INPUT_SHAPE, name).integers
@@ -222,15 +243,15 @@ class Config:
         self, name: str, first_step_indexes: ArrayLike, end_step_indexes: ArrayLike
     ) -> None:
         shape = tuple(self._call_getter(Kind.GET_INPUT_SHAPE, name).integers[:1]) or (0,)
-        buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, 2 * shape[0]).view(np.int64)
-        arrays = (first_step_indexes, end_step_indexes)
-        for row, indexes in zip(buffer.reshape(2, *shape), arrays, strict=True):
-            if np.shape(indexes) != shape:
-                raise ValueError(
-                    f"the step indexes have shape={np.shape(indexes)}; expected {shape}"
-                )
-            np.copyto(row, np.asarray(indexes), casting="safe")
-        self._call_getter(Kind.DECLARE_RECORD_STEPS, name)
+        rows = [convert_array(row, "an array") for row in (first_step_indexes, end_step_indexes)]
+        for row in rows:
+            if row.shape != shape:
+                raise ValueError(f"the step indexes have shape={row.shape}; expected {shape}")
+        with channel_lock:
+            buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, 2 * shape[0]).view(np.int64)
+            for target, row in zip(buffer.reshape(2, *shape), rows, strict=True):
+                np.copyto(target, row, casting="safe")
+            self._call_getter(Kind.DECLARE_RECORD_STEPS, name)
 
     def get_variable_scale(self, name: str) -> float:
         return self._call_getter(Kind.GET_VARIABLE_SCALE, name).numbers[0]
@@ -250,7 +271,7 @@ class Config:
     def add_coordinate(
         self, name: str, values: ArrayLike, units: str = "", standard_name: str = ""
     ) -> None:
-        array = np.array(values, np.float64).ravel()
+        array = np.array(convert_array(values, repr(name)), np.float64).ravel()
         labels = (str(units), str(standard_name))
         self._add_field(name, Field({str(name): array.size}, labels, array, COORDINATE_ROLE))
 
@@ -269,8 +290,9 @@ class SolveAbandoned(BaseException):
 
 def call_gang(*messages: Message) -> Message:
     """Returns the answer to the last message."""
-    send_messages(*messages)
-    answers = [receive_message() for _ in messages]
+    with channel_lock:
+        send_messages(*messages)
+        answers = [receive_message() for _ in messages]
     if any(answer.integers[0] != 0 for answer in answers):
         raise SolveAbandoned
     return answers[-1]
@@ -305,7 +327,7 @@ class Tile:
         constant_value: float = 0,
     ) -> Values:
         """Returns the tile and its halo, as they are in numpy.pad of the domain's array."""
-        values, rank = np.asarray(array), len(self.shape)
+        values, rank = convert_array(array, "the array of tile.pad"), len(self.shape)
         depths = list(depth) if isinstance(depth, Sequence) else [depth] * rank
         modes = [mode] * rank if isinstance(mode, str) else list(mode)
         if values.shape[-rank:] != self.shape:
@@ -321,30 +343,35 @@ class Tile:
         interior: Any = (..., *map(slice, depths, map(operator.sub, lengths, depths)))
         np.copyto(padded[interior], values, casting="safe")
         if self._has_gang:
-            self._exchange_halo(padded, depths, modes)
+            with channel_lock:
+                self._exchange_halo(padded, depths, modes)
         for axis in range(rank):
             self._fill_boundary(padded, axis, depths[axis], modes[axis], constant_value)
         return padded
 
     def compute_max(self, array: ArrayLike) -> float:
-        """Returns the largest value in the arrays of all tiles."""
-        # Adding 0 removes the sign of a zero. The XOR orders negative numbers as integers.
-        bits = np.array([np.max(array) + 0.0], np.float64).view(np.int64)
+        """Returns the largest unmasked value in the arrays of all tiles, or NaN if one has it."""
+        maximum = np.max(array if type(array) is np.ndarray else np.ma.asarray(array))
+        maximum = -math.inf if np.ma.is_masked(maximum) else float(maximum)
+        # The XOR orders negative numbers as integers, so a NaN or a zero must not have a sign.
+        bits = np.array([math.nan if math.isnan(maximum) else maximum + 0.0]).view(np.int64)
         bits = self._reduce_integers(REDUCE_MAX, bits ^ (bits >> 63 & 2**63 - 1))
         return float((bits ^ (bits >> 63 & 2**63 - 1)).view(np.float64)[0])
 
     def sum_integers(self, array: ArrayLike) -> int:
         """Returns the sum of the integer arrays of all tiles, modulo 2**64."""
-        total = np.asarray(array).astype(np.int64, casting="safe").sum()
+        values = convert_array(array, "the array of tile.sum_integers")
+        total = values.astype(np.int64, casting="safe").sum()
         return int(self._reduce_integers(REDUCE_SUM, np.array([total]))[0])
 
     def _reduce_integers(self, reduction: int, values: NDArray[np.int64]) -> NDArray[np.int64]:
         if not self._has_gang:
             return values
-        buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, values.size).view(np.int64)
-        buffer[:] = values
-        call_gang(Message(Kind.REDUCE_INTEGERS, [reduction, values.size]))
-        return buffer.copy()
+        with channel_lock:
+            buffer = map_values(TRANSFER_BUFFER_DESCRIPTOR, values.size).view(np.int64)
+            buffer[:] = values
+            call_gang(Message(Kind.REDUCE_INTEGERS, [reduction, values.size]))
+            return buffer.copy()
 
     def _fill_boundary(
         self, padded: Values, axis: int, depth: int, mode: str, constant_value: float
@@ -423,7 +450,7 @@ class StateLayout:
             actual = list(state) if isinstance(state, Mapping) else type(state).__name__
             raise TypeError(f"the model returned {actual}; expected a dict of {list(names)}")
         for name in names:
-            array, shape = np.asarray(state[name]), self._shapes[name]
+            array, shape = convert_array(state[name], repr(name)), self._shapes[name]
             if array.shape != shape:
                 raise ValueError(f"{name!r} has shape={array.shape}; expected {shape}")
             if array.dtype != values.dtype:
@@ -521,7 +548,8 @@ class Instance:
                 lipschitz, rounding = self._model.get_error_bounds(first_step_index, step_count)
                 return [float(lipschitz), float(rounding)]
             case Kind.DESCRIBE_FIELDS:
-                self._send_fields()
+                with channel_lock:
+                    self._send_fields()
         return []
 
     def _get_tile(self, call: Message) -> Tile:
