@@ -7,7 +7,9 @@
 
 #include "bundle/packing/library_collector.h"
 #include "bundle/packing/open_mpi.h"
+#include "bundle/packing/program_path.h"
 #include "bundle/packing/python_environment.h"
+#include "bundle/packing/python_search_path.h"
 
 namespace parareal {
 namespace {
@@ -20,10 +22,6 @@ constexpr int64_t kMaxShebangSizeBytes = 256;
 std::string get_variable(const char* name, const char* default_value) {
   const char* value = std::getenv(name);
   return value == nullptr || *value == '\0' ? default_value : value;
-}
-
-void append_if_absent(std::vector<std::string>& values, const std::string& value) {
-  if (std::ranges::find(values, value) == values.end()) values.push_back(value);
 }
 
 bool is_python_program(const fs::path& path) {
@@ -53,8 +51,8 @@ class EnvironmentBuilder {
   Result<BundleSettings> build_layer(FileCache& cache) {
     RETURN_IF_ERROR(libraries_.add_host_libraries());
     if (source_.is_python()) {
-      RETURN_IF_ERROR(
-          add_python(get_variable("PARAREAL_PYTHON", "python3"), /*needs_numpy=*/true, {}));
+      RETURN_IF_ERROR(add_python(get_variable("PARAREAL_PYTHON", "python3"), /*name=*/"",
+                                 /*needs_numpy=*/true, {}));
     }
     RETURN_IF_ERROR(add_declared_files());
     if (source_.is_command()) RETURN_IF_ERROR(add_command_program());
@@ -62,15 +60,16 @@ class EnvironmentBuilder {
     RETURN_IF_ERROR(libraries_.add_model_libraries());
     RETURN_IF_ERROR(libraries_.add_environment_libraries(layer_));
     RETURN_IF_ERROR(add_open_mpi());
-    if (python_) RETURN_IF_ERROR(add_bytecode(*python_, config_, cache, layer_));
+    if (!pythons_.empty()) RETURN_IF_ERROR(add_bytecode(pythons_.front(), config_, cache, layer_));
 
-    for (const char* directory : {"/usr/bin", "/bin"})
-      append_if_absent(program_directories_, directory);
-    variables_.try_emplace("PATH", fmt::to_string(fmt::join(program_directories_, ":")));
-    if (!python_directories_.empty())
-      variables_["PYTHONPATH"] = fmt::to_string(fmt::join(python_directories_, ":"));
+    if (!variables_.contains("PATH")) {
+      const Result<std::string> search_path = programs_.format_variable();
+      RETURN_IF_ERROR(search_path);
+      variables_["PATH"] = *search_path;
+    }
+    RETURN_IF_ERROR(set_python_variables(pythons_, config_, layer_, variables_));
     return BundleSettings{source_.name,
-                          source_.is_python() ? python_->interpreter : "",
+                          source_.is_python() ? pythons_.front().interpreter : "",
                           variables_,
                           config_.is_cpu_independent,
                           environment_.get_declared_directories(),
@@ -78,31 +77,13 @@ class EnvironmentBuilder {
   }
 
  private:
-  // Returns the empty path if there is no such program.
-  fs::path find_program(const std::string& name) const {
-    // The directories that are already on the model's PATH take precedence there.
-    std::vector<std::string> directories = program_directories_;
-    for (const std::string& directory : split_search_path(get_variable("PATH", "/usr/bin:/bin")))
-      directories.push_back(directory);
-    if (config_.variables.contains("PATH")) directories = config_.get_search_path("PATH");
-    for (const fs::path directory : directories) {
-      fs::path path = directory / name;
-      std::error_code ignored_error;
-      if (path.is_absolute() && fs::is_regular_file(path, ignored_error) &&
-          access(path.c_str(), X_OK) == 0)
-        return path;
-    }
-    return {};
-  }
-
-  Result<void> add_python(const std::string& program, bool needs_numpy,
+  // `name` is that by which the model runs `program`, or empty.
+  Result<void> add_python(const std::string& program, const std::string& name, bool needs_numpy,
                           const std::vector<std::string>& script_paths) {
     auto python = add_python_environment(program, needs_numpy, script_paths, source_, environment_);
     RETURN_IF_ERROR(python);
-    append_if_absent(program_directories_, python->interpreter.parent_path());
-    for (const std::string& directory : python->search_paths)
-      append_if_absent(python_directories_, directory);
-    if (!python_) python_ = *std::move(python);
+    programs_.select_program(name, python->interpreter.parent_path());
+    pythons_.push_back(*std::move(python));
     return {};
   }
 
@@ -113,18 +94,18 @@ class EnvironmentBuilder {
       if (path.starts_with('/')) RETURN_IF_ERROR(environment_.add_declared_path(path));
     }
     for (const std::string& name : config_.programs) {
-      const fs::path path = find_program(name);
+      const fs::path path = programs_.find_program(name);
       if (path.empty()) {
         return make_error(ErrorCode::kInvalidArgument, "the program '{}' of {} is not on PATH",
                           name, source_.get_config_name());
       }
-      RETURN_IF_ERROR(add_program(path));
+      RETURN_IF_ERROR(add_program(name, path));
     }
     return {};
   }
 
-  Result<void> add_program(const fs::path& path) {
-    append_if_absent(program_directories_, path.parent_path());
+  Result<void> add_program(const std::string& name, const fs::path& path) {
+    programs_.select_program(name, path.parent_path());
     std::error_code ignored_error;
     program_paths_.insert(fs::canonical(path, ignored_error));
     return environment_.add_path(path);
@@ -136,19 +117,19 @@ class EnvironmentBuilder {
     // The mpirun of the MPI that the model links takes precedence over the first one on PATH.
     RETURN_IF_ERROR(libraries_.add_model_libraries());
     RETURN_IF_ERROR(add_open_mpi());
-    const fs::path path = find_program(program);
+    const fs::path path = programs_.find_program(program);
     if (path.empty()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "model.command starts with '{0}', which is no program on PATH; write "
                         "'./{0}' for a file of model.directory",
                         program.string());
     }
-    if (is_python_program(path)) return add_python(path, /*needs_numpy=*/false, {});
+    if (is_python_program(path)) return add_python(path, program, /*needs_numpy=*/false, {});
     // The mpirun of MPICH starts the ranks through this program.
     const fs::path proxy_path = path.parent_path() / "hydra_pmi_proxy";
     if (program.filename().native().starts_with("mpi") && access(proxy_path.c_str(), X_OK) == 0)
-      RETURN_IF_ERROR(add_program(proxy_path));
-    return add_program(path);
+      RETURN_IF_ERROR(add_program(/*name=*/"", proxy_path));
+    return add_program(program, path);
   }
 
   // Covers the scripts among the model's files and the declared programs.
@@ -167,12 +148,12 @@ class EnvironmentBuilder {
     }
     for (const auto& [interpreter, script_paths] : scripts_by_interpreter) {
       // A script whose interpreter is not installed fails in the bundle as it does outside.
-      const fs::path path = find_program(interpreter);
+      const fs::path path = programs_.find_program(interpreter);
       if (is_python_program(path)) {
-        RETURN_IF_ERROR(add_python(path, /*needs_numpy=*/false, script_paths));
+        RETURN_IF_ERROR(add_python(path, interpreter, /*needs_numpy=*/false, script_paths));
       } else if (!path.empty()) {
         RETURN_IF_ERROR(environment_.add_path(path));
-        append_if_absent(program_directories_, path.parent_path());
+        programs_.select_program(interpreter, path.parent_path());
       }
     }
     return {};
@@ -182,7 +163,11 @@ class EnvironmentBuilder {
     const Result<fs::path> program_directory = add_open_mpi_files(layer_, environment_);
     RETURN_IF_ERROR(program_directory);
     if (program_directory->empty()) return {};
-    append_if_absent(program_directories_, *program_directory);
+    programs_.add_directory(*program_directory);
+    if (!config_.variables.contains("PATH")) {
+      for (const char* name : {"mpirun", "mpiexec"})
+        programs_.select_program(name, *program_directory);
+    }
     // The default launcher of Open MPI 4 needs ssh, even for ranks on its own host.
     if (access((*program_directory / "orted").c_str(), X_OK) == 0)
       variables_.try_emplace("OMPI_MCA_plm", "isolated");
@@ -196,11 +181,10 @@ class EnvironmentBuilder {
   LayerTree& layer_;
   EnvironmentTree environment_{layer_, config_};
   LibraryCollector libraries_{source_, environment_};
-  std::optional<PythonEnvironment> python_;  // The first interpreter.
+  std::vector<PythonEnvironment> pythons_;  // That of a Python model comes first.
   std::set<fs::path> program_paths_;
   std::map<std::string, std::string> variables_ = config_.variables;
-  std::vector<std::string> program_directories_;
-  std::vector<std::string> python_directories_ = config_.get_search_path("PYTHONPATH");
+  ProgramPath programs_{config_};
 };
 
 }  // namespace

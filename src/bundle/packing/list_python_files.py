@@ -15,16 +15,19 @@ sys.path[:] = filter(None, sys.path)
 import ast
 import functools
 import json
+import pkgutil
 import re
 import site
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import PathDistribution
 from importlib.util import find_spec
 from pathlib import Path
+from typing import Any
 
 MINIMUM_VERSION = (3, 10)
+MODEL_MOUNT_PATH = "/model"
 OMITTED_LIBRARY_PATTERNS = [
     "site-packages",
     "dist-packages",
@@ -75,23 +78,38 @@ def get_locations(spec: ModuleSpec | None) -> list[Path]:
     return [Path(path) for path in spec.submodule_search_locations or files]
 
 
+def find_local_module(name: str, directories: list[str]) -> Path | None:
+    spec = PathFinder.find_spec(name, directories)
+    # Any installed module takes precedence over a directory without __init__.py.
+    return get_locations(spec)[0] if spec and (spec.has_location or not find_spec(name)) else None
+
+
+def list_shadowing_names(directories: list[str]) -> list[str]:
+    """Without these local modules, a dynamic import would silently get an installed one."""
+    names = {module.name for module in pkgutil.iter_modules(directories)}
+    names -= sys.stdlib_module_names | {"__main__"}
+    return [name for name in sorted(names) if name.isidentifier() and find_spec(name)]
+
+
 def list_model_imports(
-    directory: str, source_paths: list[str]
+    directories: list[str], source_paths: list[str], other_names: list[str]
 ) -> tuple[list[str], dict[str, Path]]:
-    """Returns the names that the model imports, and its own modules in `directory` among them."""
-    names: list[str] = []
+    """Returns the names that the model imports, and its own modules in `directories` among them."""
+
+    def list_file_imports(paths: Iterable[Path]) -> list[str]:
+        modules = map(parse_source, paths)
+        return [
+            name for module in modules for name in list_imports(module, [], includes_functions=True)
+        ]
+
+    names = [*other_names, *list_file_imports(map(Path, source_paths))]
     modules: dict[str, Path] = {}
-    pending_paths = [Path(path) for path in source_paths]
-    while pending_paths:
-        for name in list_imports(parse_source(pending_paths.pop()), [], includes_functions=True):
-            names.append(name)
-            top_name = name.partition(".")[0]
-            spec = None if top_name in modules else PathFinder.find_spec(top_name, [directory])
-            # Any installed module takes precedence over a directory without __init__.py.
-            if spec and (spec.has_location or not find_spec(top_name)):
-                path = modules[top_name] = get_locations(spec)[0]
-                paths = [path] if path.suffix == ".py" else path.rglob("*.py")
-                pending_paths += filter(Path.is_file, paths)
+    for name in names:  # The loop appends to the list.
+        top_name = name.partition(".")[0]
+        if top_name not in modules and (path := find_local_module(top_name, directories)):
+            modules[top_name] = path
+            paths = [path] if path.suffix == ".py" else path.rglob("*.py")
+            names.extend(list_file_imports(filter(Path.is_file, paths)))
     return names, modules
 
 
@@ -134,6 +152,7 @@ class PackageCollector:
         self.ignored_names = model_names | sys.stdlib_module_names | {"__main__"}
         self.locations: dict[str, list[Path]] = {}
         self.pending_names: list[str] = []
+        self.indirect_names: set[str] = set()  # The top-level names that installed modules import.
 
     def add_module(self, name: str) -> list[Path]:
         if name in self.locations:
@@ -184,6 +203,7 @@ class PackageCollector:
                 if source_path.suffix == ".py" and source_path.is_file():
                     module = parse_source(source_path)
                     for name in list_imports(module, package, includes_functions=False):
+                        self.indirect_names.add(name.partition(".")[0])
                         self.add_module(name)
 
 
@@ -205,6 +225,32 @@ def list_time_zone_paths() -> list[Path]:
     return [path for path in paths if path.name not in ("localtime", "posix", "right")]
 
 
+def collect_modules(
+    request: dict[str, Any], whole_directories: list[Path]
+) -> tuple[PackageCollector, dict[str, Path]]:
+    """Returns the installed modules that the model needs, and its own ones."""
+    model_directory = Path(request["model_directory"])
+    directories = [str(model_directory)]
+    for path in map(Path, request["search_paths"]):
+        if path.is_relative_to(MODEL_MOUNT_PATH) and ".." not in path.parts:
+            directories.append(str(model_directory / path.relative_to(MODEL_MOUNT_PATH)))
+    names = [*request["packages"], *list_shadowing_names(directories)]
+    while True:
+        imported_names, modules = list_model_imports(directories, request["source_paths"], names)
+        collector = PackageCollector(set(modules) - {"numpy"})
+        for name in ["numpy"] * request["needs_numpy"] + imported_names:
+            collector.add_module(name)
+        collector.add_indirect_imports(whole_directories)
+        indirect_names = sorted(collector.indirect_names - collector.ignored_names - set(names))
+        if not (local_names := [n for n in indirect_names if find_local_module(n, directories)]):
+            break
+        names += local_names
+    for name in request["packages"]:
+        if not collector.add_module(name) and name.partition(".")[0] not in collector.ignored_names:
+            sys.exit(f"python_packages has '{name}', but no installed module has that name")
+    return collector, modules
+
+
 def main() -> None:
     request = json.load(sys.stdin)
     declared_directories = [path for path in request["search_paths"] if Path(path).is_absolute()]
@@ -212,21 +258,11 @@ def main() -> None:
     if sys.version_info < MINIMUM_VERSION or (request["needs_numpy"] and not find_spec("numpy")):
         sys.exit("it cannot run models; expected Python 3.10 or later with NumPy")
 
-    imported_names, model_modules = list_model_imports(
-        request["model_directory"], request["source_paths"]
-    )
-    collector = PackageCollector(set(model_modules) - {"numpy"})
-    if request["needs_numpy"]:
-        collector.add_module("numpy")
-    for name in request["packages"]:
-        if not collector.add_module(name) and name not in collector.ignored_names:
-            sys.exit(f"python_packages has '{name}', but no installed module has that name")
-    for name in imported_names:
-        collector.add_module(name)
     environment_paths = list_environment_paths()
     site_directories = site.getsitepackages()
     is_self_contained = all(path.startswith(sys.prefix) for path in site_directories)
-    collector.add_indirect_imports(environment_paths if is_self_contained else [])
+    whole_directories = environment_paths if is_self_contained else []
+    collector, model_modules = collect_modules(request, whole_directories)
 
     base_variables = {"base": sys.base_prefix, "platbase": sys.base_exec_prefix}
     libraries = {
@@ -242,7 +278,9 @@ def main() -> None:
         "version": sys.version,
         "cache_tag": sys.implementation.cache_tag,
         "paths": sorted(str(path) for path in paths if path.exists()),
-        "model_file_names": [path.name for path in model_modules.values()],
+        "model_file_names": [
+            str(path.relative_to(request["model_directory"])) for path in model_modules.values()
+        ],
         "excluded_paths": [
             str(path)
             for library in libraries
@@ -251,6 +289,10 @@ def main() -> None:
             if not any(library.is_relative_to(directory) for directory in environment_paths)
         ],
         "search_paths": [path for path in ordered_directories if path in package_directories],
+        "system_paths": sys.path,
+        "user_base": site.getuserbase(),
+        "user_site": site.getusersitepackages(),
+        "is_self_contained": bool(whole_directories) and not site.ENABLE_USER_SITE,
     }
     sys.stdout.write("\n" + json.dumps(response))
 

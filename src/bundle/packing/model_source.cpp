@@ -47,19 +47,22 @@ class ModelCollector {
     // the model the same bytes, wherever the link's target is on this machine.
     std::error_code error;
     const fs::path canonical_directory = fs::canonical(source_.directory, error);
+    const auto& files = source_.tree.get_files();
     std::vector<fs::path> external_links;
-    for (const fs::path& path : links_) {
-      const fs::path target =
+    while (!links_.empty()) {
+      const fs::path path = links_.extract(links_.begin()).value();
+      fs::path target =
           fs::canonical(source_.directory / path, error).lexically_relative(canonical_directory);
       // A declared path beneath the link has made it a directory already.
-      if (error || source_.tree.get_files().contains(path) ||
-          (target != "." && !source_.tree.get_files().contains(target))) {
+      if (error || files.contains(path) || (target != "." && !files.contains(target))) {
         external_links.push_back(path);
-      } else {
-        RETURN_IF_ERROR(source_.tree.add_link(
-            path,
-            ("/" / (target == "." ? "" : target)).lexically_relative("/" / path.parent_path())));
+        continue;
       }
+      if (target == ".") target.clear();
+      RETURN_IF_ERROR(
+          source_.tree.add_link(path, ("/" / target).lexically_relative("/" / path.parent_path())));
+      // The layer may have only some files of a directory.
+      RETURN_IF_ERROR(add_path(target));
     }
     follows_links_ = true;
     for (const fs::path& path : external_links) RETURN_IF_ERROR(add_path(path));
@@ -70,9 +73,11 @@ class ModelCollector {
   Result<void> add_path(const fs::path& path) {
     const fs::path source_path = source_.directory / path;
     std::error_code ignored_error;
+    if (is_within_kept_link(path) || (!follows_links_ && !visited_paths_.insert(path).second))
+      return {};
     if (!follows_links_ && path != source_.file_name &&
         fs::is_symlink(source_path, ignored_error)) {
-      links_.push_back(path);
+      links_.insert(path);
       return {};
     }
     const Result<struct stat> status = get_file_status(source_path);
@@ -94,6 +99,13 @@ class ModelCollector {
     return {};
   }
 
+  bool is_within_kept_link(fs::path path) const {
+    for (const auto& files = source_.tree.get_files(); !path.empty(); path = path.parent_path()) {
+      if (files.contains(path) && files.at(path).kind == ManifestEntry::Kind::kLink) return true;
+    }
+    return false;
+  }
+
   // A virtual or conda environment works only at its absolute path, in the environment layer.
   bool is_omitted(const fs::path& path) const {
     std::error_code ignored_error;
@@ -104,7 +116,8 @@ class ModelCollector {
 
   ModelSource& source_;
   bool follows_links_ = false;
-  std::vector<fs::path> links_;
+  std::set<fs::path> links_;
+  std::set<fs::path> visited_paths_;
   std::set<std::pair<dev_t, ino_t>> ancestor_ids_;
 };
 

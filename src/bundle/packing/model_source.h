@@ -26,7 +26,7 @@ Result<ModelSource> read_command_source(const std::filesystem::path& directory,
                                         const std::string& model_name,
                                         const std::string& command_program);
 
-// Adds files or directories at the top of the source's directory, unless they are excluded.
+// Adds files or directories under the source's directory, unless they are excluded.
 Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names);
 
 }  // namespace parareal

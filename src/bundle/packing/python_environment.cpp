@@ -87,8 +87,14 @@ Result<PythonEnvironment> add_python_environment(const std::string& program, boo
     for (const std::string& path : response.at("paths").get<Strings>())
       RETURN_IF_ERROR(environment.add_path(path));
     RETURN_IF_ERROR(add_model_files(source, response.at("model_file_names")));
-    return PythonEnvironment{response.at("interpreter").get<std::string>(), response.at("version"),
-                             response.at("cache_tag"), response.at("search_paths")};
+    return PythonEnvironment{response.at("interpreter").get<std::string>(),
+                             response.at("version"),
+                             response.at("cache_tag"),
+                             response.at("search_paths"),
+                             response.at("system_paths"),
+                             response.at("user_base"),
+                             response.at("user_site"),
+                             response.at("is_self_contained")};
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} did not list its files; expected Python 3.10 or later with NumPy: {}",

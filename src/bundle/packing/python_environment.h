@@ -16,6 +16,10 @@ struct PythonEnvironment {
   std::string cache_tag;              // Such as cpython-311.
   // Directories of bundled packages that are on sys.path only for this user.
   std::vector<std::string> search_paths;
+  std::vector<std::string> system_paths;  // sys.path
+  std::string user_base;                  // site.USER_BASE
+  std::string user_site;                  // site.USER_SITE
+  bool is_self_contained;                 // All its site directories are bundled whole.
 };
 
 // Adds the files that list_python_files.py reports when `program` runs it. `script_paths` are those
