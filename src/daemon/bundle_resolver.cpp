@@ -35,7 +35,7 @@ void BundleResolver::handle_registered_bundle(const Resolution& resolution,
   // A node with outdated files neither accepts the job nor refuses it.
   pb::ClientRequest request;
   request.mutable_confirm_registered_model()->set_name(resolution.model_name);
-  request.mutable_confirm_registered_model()->set_source_digest(registered->source_digest);
+  request.mutable_confirm_registered_model()->set_source_digest(registered->digest);
   host_.handle_client_request(
       request, [this, resolution, registered](const pb::ClientResponse& response) {
         if (response.error_code() != 0) {

@@ -23,23 +23,18 @@ Result<BlobHandle> store_blob(BlobStore& store, const PackedBundle& packed,
   return store.commit(**writer);
 }
 
-Result<BundleRequest> make_bundle_request(const DaemonConfig& config, const std::string& name) {
+Result<PackedBundle> pack_registered_model(const DaemonConfig& config, const std::string& name) {
   const Result<std::filesystem::path> source = find_model_source(config.model_directory, name);
   RETURN_IF_ERROR(source);
-  return BundleRequest{
-      .source = *source, .model_name = name, .cache_directory = config.bundle_cache_directory};
+  return create_bundle(
+      {.source = *source, .model_name = name, .cache_directory = config.bundle_cache_directory});
 }
 
 Result<RegisteredBundle> pack_into_store(BlobStore& store, const DaemonConfig& config,
                                          const std::string& name) {
-  const Result<BundleRequest> request = make_bundle_request(config, name);
-  RETURN_IF_ERROR(request);
-  const Result<Digest> source_digest = compute_source_digest(*request);
-  const Result<PackedBundle> packed = create_bundle(*request);
+  const Result<PackedBundle> packed = pack_registered_model(config, name);
   RETURN_IF_ERROR(packed);
-  RETURN_IF_ERROR(source_digest);
-  RegisteredBundle bundle{
-      packed->get_bundle().digest, packed->get_bundle().manifest_digest, *source_digest, {}};
+  RegisteredBundle bundle{packed->get_bundle().digest, packed->get_bundle().manifest_digest, {}};
   for (const SizedDigest& blob : packed->get_bundle().blobs) {
     const Result<BlobHandle> stored = store_blob(store, *packed, blob);
     RETURN_IF_ERROR(stored);
@@ -71,12 +66,22 @@ void ModelRegistry::pack_model(const std::string& name,
 
 void ModelRegistry::hash_model(const std::string& name,
                                std::function<void(Result<Digest>)> callback) {
-  asio::post(threads_, [this, name, callback = std::move(callback)]() mutable {
-    const Result<BundleRequest> request = make_bundle_request(config_, name);
-    asio::post(event_loop_,
-               std::bind_front(std::move(callback),
-                               request ? compute_source_digest(*request) : request.error()));
-  });
+  const bool is_hashing = hash_callbacks_.contains(name);
+  hash_callbacks_[name].push_back(std::move(callback));
+  if (!is_hashing) start_hashing(name);
+}
+
+void ModelRegistry::start_hashing(const std::string& name) {
+  asio::post(
+      threads_, [this, name, callbacks = std::exchange(hash_callbacks_[name], {})]() mutable {
+        const Result<PackedBundle> packed = pack_registered_model(config_, name);
+        const auto digest = packed ? Result<Digest>(packed->get_bundle().digest) : packed.error();
+        asio::post(event_loop_, [this, name, digest, callbacks = std::move(callbacks)] {
+          for (const auto& callback : callbacks) callback(digest);
+          if (!hash_callbacks_[name].empty()) return start_hashing(name);
+          hash_callbacks_.erase(name);
+        });
+      });
 }
 
 void ModelRegistry::schedule_listing() {

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <functional>
+#include <map>
 
 #include "daemon/daemon_config.h"
 #include "storage/blob_store.h"
@@ -14,7 +15,6 @@ namespace parareal {
 struct RegisteredBundle {
   Digest digest;
   Digest manifest_digest;
-  Digest source_digest;
   std::vector<BlobHandle> blobs;  // Committed, but not necessarily published.
 };
 
@@ -29,10 +29,11 @@ class ModelRegistry {
   const std::vector<std::string>& get_names() const { return names_; }
   // Bundles the model's present files, and calls `callback` later. Fails as find_model_source does.
   void pack_model(const std::string& name, std::function<void(Result<RegisteredBundle>)> callback);
-  // As pack_model, for compute_source_digest.
+  // As pack_model, for only the bundle's digest.
   void hash_model(const std::string& name, std::function<void(Result<Digest>)> callback);
 
  private:
+  void start_hashing(const std::string& name);
   void schedule_listing();
 
   boost::asio::io_context& event_loop_;
@@ -41,6 +42,8 @@ class ModelRegistry {
   const std::function<void()> handle_change_;
   std::vector<std::string> names_;
   boost::asio::steady_timer listing_timer_;
+  // For each model that is being hashed, the callers that arrived since, which share the next hash.
+  std::map<std::string, std::vector<std::function<void(Result<Digest>)>>> hash_callbacks_;
   boost::asio::thread_pool threads_{2};  // Last, since its jobs use the other members.
 };
 

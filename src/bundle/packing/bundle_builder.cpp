@@ -76,15 +76,4 @@ Result<PackedBundle> create_bundle(const BundleRequest& request) {
       escape_invalid_utf8(fmt::format("cannot bundle {}: {}", request.source.string(), message))};
 }
 
-Result<Digest> compute_source_digest(const BundleRequest& request) {
-  Result<ModelSource> source = read_model_source(request.source, request.model_name);
-  RETURN_IF_ERROR(source);
-  const PackingOptions options{choose_model_pack_size(source->tree), source->file_name};
-  const Result<PackedLayer> layer =
-      pack_layer(std::move(source->tree), options,
-                 std::make_shared<FileCache>(request.cache_directory / "packing"));
-  RETURN_IF_ERROR(layer);
-  return compute_content_digest(layer->manifest);
-}
-
 }  // namespace parareal

@@ -40,7 +40,4 @@ class PackedBundle {
 // interpreter $PARAREAL_PYTHON, or else python3. Thread-safe.
 Result<PackedBundle> create_bundle(const BundleRequest& request);
 
-// Covers the model's own files, but not its environment. Blocks.
-Result<Digest> compute_source_digest(const BundleRequest& request);
-
 }  // namespace parareal

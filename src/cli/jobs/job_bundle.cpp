@@ -1,5 +1,6 @@
 #include "cli/jobs/job_bundle.h"
 
+#include <algorithm>
 #include <climits>
 #include <mutex>
 
@@ -92,6 +93,17 @@ Result<void> find_named_model(const std::string& name, json& document, LoadedJob
   return {};
 }
 
+// Whether it is certain that neither the client's model directory nor a node has that model.
+bool is_unknown_model(const std::string& name, const LoadedJob& job) {
+  if (std::ranges::count(list_model_names(get_default_model_directory()), name) > 0) return false;
+  if (job.validating_cluster == nullptr) return true;
+  const Result<json> cluster = get_cached_document(*job.validating_cluster, "/v1/cluster");
+  return cluster && std::ranges::none_of(cluster->at("nodes"), [&](const json& node) {
+           return node.at("mode") != "removed" &&
+                  std::ranges::count(node.value("models", std::vector<std::string>()), name) > 0;
+         });
+}
+
 // A restart file has only the digest of its bundle. A model of the same name supplies the blobs if
 // it has that digest. Otherwise a node must still have them.
 Result<void> find_restart_bundle(const LoadedJob& earlier_job, json& document, LoadedJob& job) {
@@ -169,7 +181,7 @@ Result<void> choose_model_bundle(const json& given_document, json& document,
       RETURN_IF_ERROR(find_restart_bundle(*earlier_job, document, job));
     } else {
       const Result<void> found = find_named_model(name, document, job, warnings);
-      if (!has_earlier_bundle) RETURN_IF_ERROR(found);
+      if (!found && (!has_earlier_bundle || !is_unknown_model(name, job))) return found;
     }
   }
   if (has_earlier_bundle) document.emplace(kModelBundleKey, format_model_bundle(earlier_bundle));

@@ -35,7 +35,8 @@ Error describe_refusal(const Vote& vote, const std::string& own_name) {
   std::ranges::sort(other_names);
   return make_error(
       has_other_majority || silent_count > 0 ? ErrorCode::kUnavailable : ErrorCode::kConflict,
-      "the registered model {} has other files on the nodes [{}] than on {}, and {} of {} nodes "
+      "the registered model {} has other files or libraries on the nodes [{}] than on {}, and {} "
+      "of {} nodes "
       "did not answer; expected equal files on most of them",
       vote.model.name(), fmt::join(other_names, ", "), own_name, silent_count, vote.voter_count);
 }
