@@ -1,7 +1,8 @@
 # The host runs on a bundle's libc and libm, and exports no symbol that could replace a model's. It
 # is never instrumented, because models are not.
 add_executable(parareal-host channel.cpp executable/host_main.cpp executable/library_server.cpp
-               executable/remote_gang.cpp ../common/input_spinner.cpp)
+               executable/remote_gang.cpp executable/root_confinement.cpp
+               ../common/input_spinner.cpp)
 target_include_directories(parareal-host PRIVATE ${PROJECT_SOURCE_DIR}/src
                            ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(parareal-host PRIVATE -fno-sanitize=all -fno-exceptions)

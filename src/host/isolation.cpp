@@ -100,8 +100,12 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
   return variables;
 }
 
+std::string get_host_executable_path() {
+  return fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
+}
+
 Arguments list_host_arguments(const ModelImage& image, const ModelCommand* command) {
-  const std::string executable = fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
+  const std::string executable = get_host_executable_path();
   if (command != nullptr) {
     const bool is_sandboxed = image.isolation == pb::ISOLATION_NAMESPACE;
     Arguments arguments = {executable, "command",
@@ -131,6 +135,10 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
   }
   Arguments arguments = list_sandbox_arguments();
   append_arguments(arguments, list_kernel_mounts());
+  if (geteuid() == 0) {
+    arguments.insert(arguments.begin(), {get_host_executable_path(), "confine"});
+    append_arguments(arguments, {"--remount-ro", "/proc"});  // Root owns the files of /proc/sys.
+  }
   append_arguments(arguments,
                    {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
                     "--bind", scratch_directory, kSandboxScratchDirectory});

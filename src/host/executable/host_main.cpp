@@ -8,6 +8,10 @@
 // channel itself, or executes the command in DIRECTORY, without a channel.
 // The parent runs no model code. It kills all its descendants as soon as that child
 // or the service has ended, and then ends as the child did.
+//
+// A service that runs as root also starts the sandbox through it; see root_confinement.h:
+//
+//   parareal-host confine BWRAP_PATH ARGUMENT...
 #include <fcntl.h>
 #include <linux/keyctl.h>
 #include <poll.h>
@@ -30,6 +34,7 @@
 
 #include "host/channel.h"
 #include "host/executable/library_server.h"
+#include "host/executable/root_confinement.h"
 
 namespace parareal::host {
 namespace {
@@ -141,5 +146,8 @@ int run_host(char** arguments) {
 }  // namespace parareal::host
 
 int main(int argument_count, char** arguments) {
-  return argument_count < 3 ? EXIT_FAILURE : parareal::host::run_host(arguments);
+  if (argument_count < 3) return EXIT_FAILURE;
+  if (std::strcmp(arguments[1], "confine") == 0)
+    return parareal::host::execute_confined_sandbox(arguments + 2);
+  return parareal::host::run_host(arguments);
 }
