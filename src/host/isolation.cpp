@@ -65,6 +65,25 @@ Result<void> mount_entries(const fs::path& directory, const fs::path& target_dir
   return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.string(), error.message());
 }
 
+// Replaces the directory /model wherever it begins a path in `value`, such as a list or an option.
+std::string relocate_model_paths(std::string value, const std::string& model_directory) {
+  constexpr std::string_view kSeparators = ":;,= \t\"'";
+  const std::string_view prefix = kSandboxModelDirectory;
+  const auto is_separator = [&](size_t index) {
+    return index >= value.size() || kSeparators.find(value[index]) != std::string_view::npos;
+  };
+  for (size_t index = 0; (index = value.find(prefix, index)) != std::string::npos; ++index) {
+    const size_t end_index = index + prefix.size();
+    if ((index > 0 && !is_separator(index - 1)) ||
+        (!is_separator(end_index) && value[end_index] != '/')) {
+      continue;
+    }
+    value.replace(index, prefix.size(), model_directory);
+    index += model_directory.size() - 1;
+  }
+  return value;
+}
+
 Variables list_variables(const ModelImage& image, const fs::path& scratch_directory) {
   Variables variables = image.variables;
   variables.insert({
@@ -90,6 +109,8 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
     variables.insert({{"TMPDIR", kSandboxScratchDirectory}, {"HOME", kSandboxScratchDirectory}});
     return variables;
   }
+  for (auto& [name, value] : variables)
+    value = relocate_model_paths(value, get_visible_model_directory(image));
   // A sandbox hides that the node runs as root, and has its own /dev/shm.
   variables.insert({{"OMPI_ALLOW_RUN_AS_ROOT", "1"}, {"OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"}});
   const fs::path shared_memory_path = get_shared_memory_path(scratch_directory);
