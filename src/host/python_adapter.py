@@ -142,9 +142,10 @@ def convert_array(values: ArrayLike, description: str) -> NDArray[Any]:
     """As np.asarray, which would expose the arbitrary numbers beneath a mask."""
     if type(values) is np.ndarray:
         return values
-    if np.ma.is_masked(array := np.ma.asarray(values)):
+    ma: Any = np.ma
+    if ma.is_masked(array := ma.asarray(values)):
         raise ValueError(
-            f"{description} has {np.ma.count_masked(array)} masked values; expected numbers, as "
+            f"{description} has {ma.count_masked(array)} masked values; expected numbers, as "
             "from numpy.ma.filled"
         )
     return np.asarray(array)
@@ -351,8 +352,10 @@ class Tile:
 
     def compute_max(self, array: ArrayLike) -> float:
         """Returns the largest unmasked value in the arrays of all tiles, or NaN if one has it."""
-        maximum = np.max(array if type(array) is np.ndarray else np.ma.asarray(array))
-        maximum = -math.inf if np.ma.is_masked(maximum) else float(maximum)
+        if type(array) is not np.ndarray:
+            ma: Any = np.ma
+            array = ma.asarray(array, np.float64).filled(-math.inf)
+        maximum = float(np.max(array))
         # The XOR orders negative numbers as integers, so a NaN or a zero must not have a sign.
         bits = np.array([math.nan if math.isnan(maximum) else maximum + 0.0]).view(np.int64)
         bits = self._reduce_integers(REDUCE_MAX, bits ^ (bits >> 63 & 2**63 - 1))
