@@ -3,7 +3,7 @@
 import pytest
 from support.flux_model import fetch_values, read_values, write_source_job
 from support.harness import Client, wait_until, write_job
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import SLAB_JOB, compile_slab_plugin, declare_files
 
 
 @pytest.fixture
@@ -109,3 +109,13 @@ def test_uploaded_code_runs_only_on_the_nodes_that_allow_it(cluster, tmp_path):
     run_id = client.submit(write_source_job(source))
     assert fetch_values(cluster, run_id, tmp_path) == [2, 4, 6, 8]
     assert list_solving_nodes(cluster, run_id) == [2]
+
+
+def test_vote_covers_the_settings_and_the_environment(cluster, tmp_path):
+    directories = [register_model(cluster, index, rate=1).parent for index in range(3)]
+    (tmp_path / "table").write_text("1")
+    for keys in ({"variables": {"RATE": 2}}, {"paths": [str(tmp_path / "table")]}):
+        for directory in directories[1:]:
+            declare_files(directory, **keys)
+        assert cluster.post_job(SLAB_JOB, node_index=0).status == 503
+        cluster.submit_by_http(SLAB_JOB, node_index=1)

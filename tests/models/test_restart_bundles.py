@@ -1,5 +1,7 @@
 """The continuation of a restart file runs other code only if its job file selects that code."""
 
+import shutil
+
 import pytest
 from support.flux_model import (
     PYTHON_ENVIRONMENT,
@@ -9,7 +11,7 @@ from support.flux_model import (
     write_source_job,
 )
 from support.harness import Client, write_job
-from support.model_builders import SLAB_JOB
+from support.model_builders import SLAB_JOB, declare_files
 
 CONTINUATION = SLAB_JOB | {"model": {}, "continue_from": {"path": "restart.nc"}}
 
@@ -53,3 +55,13 @@ def test_model_directory_supplies_an_equal_bundle(analyst, tmp_path):
     analyst.run("serial", job_path, "--raw", tmp_path / "serial")
     assert read_values(tmp_path / "serial")[-1] == 80
     assert fetch_values(analyst, analyst.submit(job_path), tmp_path)[-1] == 80
+
+
+def test_error_in_bundling_the_named_model_selects_no_other(analyst, tmp_path):
+    first_id = analyst.complete_run(write_job(tmp_path / "job.toml", **SLAB_JOB))
+    analyst.run("fetch", first_id, "--restart", tmp_path / "restart.nc")
+    job_path = write_job(tmp_path / "later.toml", **CONTINUATION | {"model": {"name": "slab"}})
+    declare_files(tmp_path / "installed/slab", paths=["misspelled.txt"])
+    assert "misspelled.txt" in analyst.run("submit", job_path, exit_code=2).stderr
+    shutil.rmtree(tmp_path / "installed/slab")
+    assert fetch_values(analyst, analyst.submit(job_path), tmp_path)[-1] == 160
