@@ -99,7 +99,7 @@ class EnvironmentBuilder {
         return make_error(ErrorCode::kInvalidArgument, "the program '{}' of {} is not on PATH",
                           name, source_.get_config_name());
       }
-      RETURN_IF_ERROR(add_program(name, path));
+      RETURN_IF_ERROR(add_program(fs::path(name).filename(), path));
     }
     return {};
   }
