@@ -1,0 +1,43 @@
+"""A sandbox that root starts. The canary device exists only in the test's mount namespace."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from support.command_models import COUNTER_SCRIPT, write_counter_job
+from support.harness import BINARY_DIRECTORY
+from support.isolation import ISOLATED_ENVIRONMENT, requires_namespaces
+from support.model_builders import declare_files
+
+CREATE_CANARY = "mount -t tmpfs canary $0 && mknod -m 666 $0/null c 1 3"
+CREATE_CANARY += " && mount --bind $0/null /dev/null && stat -c %d:%i /dev/null > $0.id"
+# The script changes nothing unless it has found the canary.
+PROBE_SCRIPT = """
+read canary_id < canary.id
+for path in /dev/null /proc/self/fd/0; do
+  [ "$(stat -L -c %d:%i $path)" = $canary_id ] || exit 1
+  chmod 600 $path
+done
+echo text > /dev/null || exit 1
+grep -q '^proc /proc proc ro' /proc/mounts || exit 1
+unshare --user --map-root-user --mount mount -t tmpfs scratch /tmp && exit 1
+"""
+
+
+@requires_namespaces
+def test_model_cannot_change_devices_or_kernel_files(tmp_path: Path) -> None:
+    (directory := tmp_path / "counter/canary").mkdir(parents=True)
+    command = ["unshare", "--mount", "sh", "-c"]
+    if os.geteuid() != 0 or subprocess.call([*command, CREATE_CANARY, directory]) != 0:
+        pytest.skip("only root, with its own mount namespace, can create the canary device")
+    job_path = write_counter_job(
+        tmp_path / "job.toml", script=COUNTER_SCRIPT.replace("\n", PROBE_SCRIPT, 1), slices=1
+    )
+    programs = ["stat", "chmod", "grep", "unshare", "mount"]
+    declare_files(directory.parent, "command", programs=programs, exclude=["canary"])
+    script = f'{CREATE_CANARY} && "$@" >&2 && stat -c %a /dev/null'
+    serial = [BINARY_DIRECTORY / "parareal", "serial", job_path, "--output", tmp_path / "result"]
+    environment = os.environ | ISOLATED_ENVIRONMENT
+    output = subprocess.check_output([*command, script, directory, *serial], env=environment)
+    assert output == b"666\n"
