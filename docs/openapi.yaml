@@ -1217,6 +1217,11 @@ components:
           description: The data sets that have every part of the job's series. Otherwise upload the parts.
           maxItems: 16
           items: { $ref: "#/components/schemas/RunId" }
+        inherits_model_keys:
+          type: boolean
+          description: >
+            Only with `awaits_predecessor`. The start adds the `model` keys and `slots_per_solve` of the predecessor's final job
+            that this job lacks. Without it, they get their defaults then.
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
         cpu_class:
           type: string
@@ -1423,6 +1428,11 @@ components:
             The largest bound of those slices with any inherited error. The largest finite double
             means that no bound is known.
         own_error_bound: { type: number, description: Without it. Present if the run inherits one. }
+        bounds_disproved_by:
+          type: string
+          description: >
+            The code of a failure, of this run or of one that it retries or continues, that disproves its bounds. Each disproved
+            `error_bound` is then the largest float64, and a slice's `own_error_bound` is that of its certificate.
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
@@ -1458,6 +1468,9 @@ components:
           { type: array, items: { type: integer }, description: "The last index varies fastest. Empty for a command model, whose states are tar archives of any size." }
         state_units: { type: string }
         overrides_sha256: { $ref: "#/components/schemas/Sha256", description: As submitted. }
+        given_keys:
+          type: string
+          description: Opaque. While a plug-in's run awaits its predecessor, it tells the submitted keys from the provisional defaults in `job`.
         input_report: { type: array, items: { type: string }, description: As submitted. }
         state_description:
           description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.

@@ -21,6 +21,7 @@
 #include "job/own_parts.h"
 #include "protocol/core/precedence.h"
 #include "protocol/placement/delivering_node.h"
+#include "protocol/requests/run_retry.h"
 
 namespace parareal::api {
 namespace {
@@ -146,10 +147,11 @@ void submit_job(Service& service, const std::string& request_id, const pb::Job& 
         predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
         predecessor && inherits_currents(given_job, predecessor->job()),
         respond};
-    refuse_new_run(service, submission, check_initial_state(given_job, predecessor),
-                   [&service, submission, bounded_job] {
-                     validate_and_submit_job(service, submission, bounded_job);
-                   });
+    Result<void> checked = check_reserved_id(request_id, /*retried_run_id=*/"");
+    if (checked) checked = check_initial_state(given_job, predecessor);
+    refuse_new_run(service, submission, checked, [&service, submission, bounded_job] {
+      validate_and_submit_job(service, submission, bounded_job);
+    });
   };
   service.predecessors.read_predecessor(given_job.predecessor_run_id(),
                                         forward_errors<OptionalRun>(respond, handle_predecessor));

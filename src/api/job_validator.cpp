@@ -12,6 +12,7 @@
 #include "job/given_keys.h"
 #include "job/job_conditions.h"
 #include "protocol/placement/cpu_classes.h"
+#include "scheme/model/state_description.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::api {
@@ -35,9 +36,24 @@ Result<void> check_slots_per_solve(const pb::Problem& problem, const pb::Cluster
                     problem.slots_per_solve(), max_slot_count);
 }
 
+// Whether the job states the CPU class, on which the bits of its described initial state depend.
+bool has_cpu_dependent_state(const CompletedProblem& completed) {
+  const pb::Problem& problem = completed.problem;
+  return !problem.cpu_class().empty() && problem.model().bundle().is_cpu_dependent() &&
+         find_initial_state(problem) == nullptr;
+}
+
 Result<CompletedProblem> fit_problem_to_cluster(CompletedProblem completed,
                                                 const pb::ClusterStatus& cluster) {
   RETURN_IF_ERROR(check_slots_per_solve(completed.problem, cluster));
+  const auto self =
+      std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
+  // A client would perturb that state.
+  if (auto& description = completed.model_description;
+      description && has_cpu_dependent_state(completed) &&
+      (self == cluster.members().end() || self->cpu_class() != completed.problem.cpu_class())) {
+    description->clear_initial_state();
+  }
   assign_cpu_class(cluster, completed.problem);
   return completed;
 }
@@ -80,7 +96,8 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
       needs_description ? &Backend::complete_described_problem : &Backend::complete_problem;
   (backend.*complete_problem)(submitted_problem, [&backend, model = submitted_problem.model(),
                                                   callback](Result<CompletedProblem> problem) {
-    if (problem && problem->problem.slots_per_solve() <= 1 && !needs_cpu_class(problem->problem))
+    if (problem && problem->problem.slots_per_solve() <= 1 && !needs_cpu_class(problem->problem) &&
+        !has_cpu_dependent_state(*problem))
       return callback(std::move(problem));
     get_cluster_status(
         backend, [problem, model, callback](const Result<pb::ClusterStatus>& cluster) {

@@ -83,5 +83,20 @@ TEST(JobConditionsTest, StoredUnitsOfAnOnlyVariableAreCompared) {
   }
 }
 
+TEST(JobConditionsTest, LargeCoordinatesMayDifferOnlyByRounding) {
+  const auto describe_grid = [](double origin) {
+    return describe_state(
+        {{PARAREAL_FIELD_STATE, "heat", "K", "", {"y"}, {2}, {}},
+         {PARAREAL_FIELD_COORDINATE, "y", "m", "", {"y"}, {2}, {origin, origin + 0.05}}},
+        86400);
+  };
+  for (const double shift : {0.0, 1e-8, 0.1}) {
+    pb::Job job;
+    *job.mutable_initial_state_description() = describe_grid(5.4e6);
+    *job.mutable_state_description() = describe_grid(5.4e6 + shift);
+    EXPECT_EQ(static_cast<bool>(consume_job_conditions(job)), shift < 0.1) << shift;
+  }
+}
+
 }  // namespace
 }  // namespace parareal

@@ -1,8 +1,9 @@
 """A run of a bundled model is solved on one CPU class, unless its bundle declares otherwise."""
 
 import pytest
+from support.flux_model import fetch_values
 from support.harness import Client, format_toml, wait_until, write_job
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import C_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 
 NODE_CLASSES = ["old", "new", "new", "new", "other"]
 SOLVE_MESSAGE = "the slab is solved here"
@@ -134,3 +135,18 @@ def test_client_solves_a_run_only_on_its_class(cluster, make_job, model_environm
     ):
         assert "cpu_class=new" in cluster.run(command, run_id, *options, exit_code=2).stderr
         declared_client.run(command, run_id, *options)
+
+
+def test_perturbation_starts_from_the_state_of_the_stated_class(
+    cluster, make_job, model_directory, tmp_path
+):
+    old_pid = cluster.nodes[0]["pid"]
+    function = f"""static int32_t write_node_state(void* instance, double* state) {{
+      state[0] = state[1] = 100 * (get_node_id() == {old_pid});
+      return 0;
+    }}"""
+    members = ".write_initial_state = write_node_state"
+    compile_slab_plugin(model_directory, header=C_NODE_HEADER + function, members=members)
+    job_path = make_job(cpu_class="new", ensemble={"perturbation": {"count": 1, "amplitude": 0.25}})
+    run_id = cluster.make_client(0).submit(job_path)
+    assert round(fetch_values(cluster, run_id, tmp_path)[-1]) == 20

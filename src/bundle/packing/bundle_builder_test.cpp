@@ -236,5 +236,18 @@ TEST_F(BundleBuilderTest, PythonEnvironmentHasOnlyThePackagesThatTheModelNames) 
   EXPECT_THAT(get_packing_error("decay.model.py"), HasSubstr("'no_such_package'"));
 }
 
+TEST_F(BundleBuilderTest, AuditLibraryIsRefusedBeforeTheLoaderRunsIt) {
+  compile_library(
+      "audit.so",
+      fmt::format(R"(unsigned la_version(unsigned v) {{ creat("{}", 0600); return v; }})",
+                  get_path("canary").string()));
+  for (const char* option : {"--audit", "--depaudit"}) {
+    compile_library("model/slab.so", R"(void print(void) { puts(""); })",
+                    fmt::format("-fuse-ld=bfd -Wl,{},{}", option, get_path("audit.so").string()));
+    EXPECT_THAT(get_packing_error(), HasSubstr("DT_AUDIT"));
+    EXPECT_FALSE(fs::exists(get_path("canary")));
+  }
+}
+
 }  // namespace
 }  // namespace parareal

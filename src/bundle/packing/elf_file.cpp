@@ -77,6 +77,18 @@ bool is_symbolic(Elf* elf) {
   return false;
 }
 
+// Reads the dynamic segment, as the loader does. The section headers may be absent or differ.
+bool has_audit_entry(Elf* elf) {
+  const std::optional<GElf_Phdr> segment = find_segment(elf, PT_DYNAMIC);
+  if (!segment) return false;
+  Elf_Data* data = elf_getdata_rawchunk(elf, segment->p_offset, segment->p_filesz, ELF_T_DYN);
+  GElf_Dyn entry;
+  for (int index = 0; gelf_getdyn(data, index, &entry) != nullptr; ++index) {
+    if (entry.d_tag == DT_AUDIT || entry.d_tag == DT_DEPAUDIT) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<ElfDependencies> read_elf_dependencies(const std::filesystem::path& path) {
@@ -86,6 +98,13 @@ Result<ElfDependencies> read_elf_dependencies(const std::filesystem::path& path)
   ElfDependencies dependencies;
   GElf_Ehdr header;
   if (gelf_getehdr(elf, &header) == nullptr) return dependencies;
+  if (has_audit_entry(elf)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has a DT_AUDIT or DT_DEPAUDIT entry, whose library the dynamic loader "
+                      "would run outside the sandbox; link it without --audit and --depaudit, or "
+                      "exclude it",
+                      path.string());
+  }
   for (const Section& section : list_sections(elf, SHT_DYNAMIC)) {
     dependencies.machine = header.e_machine;
     dependencies.interpreter = read_interpreter(elf);

@@ -1,10 +1,14 @@
 #include "cli/jobs/job_description.h"
 
+#include <algorithm>
+
 #include "cli/client/blob_download.h"
 #include "cli/client/connection.h"
 #include "cli/client/run_checks.h"
 #include "cli/jobs/blob_upload.h"
+#include "cli/jobs/job_model.h"
 #include "job/job_json.h"
+#include "scheme/model/state_description.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
@@ -18,6 +22,24 @@ Result<std::vector<double>> download_array(const ClusterClient& client, const st
   RETURN_IF_ERROR(
       BlobDownload(client, "/v1", blob, make_array_writer(values)).resume_from_node(node_url));
   return values;
+}
+
+// Puts the storage nodes of the job's CPU class first, since no other gives its initial state.
+Result<std::vector<std::string>> choose_describing_urls(ClusterClient& client, const LoadedJob& job,
+                                                        bool includes_initial_state) {
+  std::vector<std::string> urls = choose_validating_urls(client, {&job, 1});
+  const std::string& cpu_class = job.get_problem().cpu_class();
+  if (!includes_initial_state || cpu_class.empty()) return urls;
+  const Result<json> cluster = client.call("GET", "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  for (const json& node : cluster->at("nodes")) {
+    const std::string url = node.at("api_url");
+    if (node.at("cpu_class") == cpu_class && node.at("alive") && node.at("role") == "storage" &&
+        (job.validating_urls.empty() || std::ranges::count(job.validating_urls, url) > 0)) {
+      urls.insert(urls.begin(), url);
+    }
+  }
+  return urls;
 }
 
 Result<ModelDescription> describe_model_on_cluster(LoadedJob& job, bool includes_initial_state) {
@@ -41,13 +63,19 @@ Result<ModelDescription> describe_model_on_cluster(LoadedJob& job, bool includes
     job.job = *std::move(complete_job);
     return {};
   };
-  const Result<void> outcome =
-      (*client)->retry_on_nodes(try_node, choose_validating_urls(**client, {&job, 1}));
+  const auto urls = choose_describing_urls(**client, job, includes_initial_state);
+  RETURN_IF_ERROR(urls);
+  const Result<void> outcome = (*client)->retry_on_nodes(try_node, *urls);
   if (!outcome) return job.attribute_error(outcome.error());
   return description;
 }
 
-Result<ModelDescription> describe_model_locally(LoadedJob& job, bool includes_initial_state) {
+Result<ModelDescription> describe_model_locally(LoadedJob& job, bool includes_initial_state,
+                                                bool states_cpu_class) {
+  if (includes_initial_state && states_cpu_class && !find_initial_state(job.get_problem())) {
+    if (const Result<void> checked = assign_local_cpu_class(job); !checked)
+      return job.attribute_error(checked.error());
+  }
   const Result<std::unique_ptr<ModelInstance>> instance = create_model(job);
   RETURN_IF_ERROR(instance);
   Result<ModelDescription> model = read_model_description(**instance, includes_initial_state);
@@ -58,9 +86,10 @@ Result<ModelDescription> describe_model_locally(LoadedJob& job, bool includes_in
 }  // namespace
 
 Result<ModelDescription> describe_model(LoadedJob& job, bool includes_initial_state) {
+  const bool states_cpu_class = !job.get_problem().cpu_class().empty();
   const bool is_stored = job.job.has_model_description() && job.part_source;
   if (!is_stored && (job.validating_cluster == nullptr || has_proved_model(job.get_problem())))
-    return describe_model_locally(job, includes_initial_state);
+    return describe_model_locally(job, includes_initial_state, states_cpu_class);
   const auto download_blob = [&](const pb::Blob& blob) {
     return job.part_source->download_blob(blob);
   };
@@ -76,8 +105,9 @@ Result<ModelDescription> describe_model(LoadedJob& job, bool includes_initial_st
     model->initial_state = **state;
     return model;
   }
-  // The validating node did not get the model's initial state in time, or at all.
-  return describe_model_locally(job, includes_initial_state);
+  // The validating node did not get the model's initial state in time or at all, or has another CPU
+  // class.
+  return describe_model_locally(job, includes_initial_state, states_cpu_class);
 }
 
 }  // namespace parareal::cli

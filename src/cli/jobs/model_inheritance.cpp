@@ -9,6 +9,17 @@ namespace parareal::cli {
 
 using nlohmann::json;
 
+KeySet list_model_keys(const json& table) {
+  KeySet keys;
+  for (const auto& [key, value] : table.items()) {
+    if (key != "name" && key != "inputs") keys.insert(key);
+  }
+  const json inputs = table.value("inputs", json::object());
+  for (const auto& [name, input] : inputs.items())
+    keys.insert(fmt::format("inputs.{}", remove_part_suffix(name)));
+  return keys;
+}
+
 KeySet merge_tables(const json& earlier_table, json& table) {
   KeySet changed_keys;
   const auto merge_entries = [&](const json& earlier, json& later, const std::string& prefix) {

@@ -10,6 +10,9 @@ namespace parareal::cli {
 // Keys of a [model] table. That of an input is "inputs.NAME".
 using KeySet = std::set<std::string>;
 
+// Without `name`.
+KeySet list_model_keys(const nlohmann::json& table);
+
 // Adds the entries of `earlier_table` that `table` lacks, and returns the keys that differ.
 KeySet merge_tables(const nlohmann::json& earlier_table, nlohmann::json& table);
 

@@ -31,17 +31,6 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
   return {};
 }
 
-KeySet list_keys(const json& table) {
-  KeySet keys;
-  for (const auto& [key, value] : table.items()) {
-    if (key != "name" && key != "inputs") keys.insert(key);
-  }
-  const json inputs = table.value("inputs", json::object());
-  for (const auto& [name, input] : inputs.items())
-    keys.insert(fmt::format("inputs.{}", remove_part_suffix(name)));
-  return keys;
-}
-
 // Only the plug-in itself knows what its keys and inputs mean.
 class PluginRules : public ModelRules {
  public:
@@ -67,12 +56,12 @@ class PluginRules : public ModelRules {
 
   Result<void> inherit_keys(const LoadedJob&, const json& earlier_table, json& document,
                             const LoadedJob& job) const override {
-    const KeySet given_keys = list_keys(document["model"]);
+    const KeySet given_keys = list_model_keys(document["model"]);
     const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
     document["model"].erase(kDataFilesDigestKey);
     // A changed key, or the input initial_state, may disable an option. Its keys stay in the job
     // for a run that enables it again.
-    KeySet optional_keys = list_keys(earlier_table);
+    KeySet optional_keys = list_model_keys(earlier_table);
     for (const std::string& key : given_keys) optional_keys.erase(key);
     optional_keys.erase(kDataFilesDigestKey);
     document["optional_model_keys"] = optional_keys;

@@ -1,9 +1,11 @@
 #include "cli/jobs/perturbation.h"
 
 #include "cli/jobs/job_description.h"
+#include "cli/jobs/model_inheritance.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -40,6 +42,9 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   nlohmann::json document = format_job(job.job);
   document["model"]["inputs"][kInitialStateInputName] =
       LoadedJob().add_array(shape, std::move(state));
+  // The unperturbed job is valid, but a model may read some keys only to compute an initial state.
+  if (!has_proved_model(job.get_problem()))
+    document["optional_model_keys"] = list_model_keys(format_job(job.job).at("model"));
   Result<pb::Job> parsed_job = parse_job(document);
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   *parsed_job->mutable_input_report() = job.job.input_report();

@@ -63,8 +63,11 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
           "the retry of run_id={} with request_id={:?} was deleted; expected a new request ID",
           request_.run_id(), request_.request_id()));
     }
-    if (has_error(response, ErrorCode::kNotFound))
-      return read_run(request_.run_id(), &RunRetry::handle_source);
+    if (has_error(response, ErrorCode::kNotFound)) {
+      const Result<void> checked = check_reserved_id(request_.request_id(), request_.run_id());
+      return checked ? read_run(request_.run_id(), &RunRetry::handle_source)
+                     : refuse_request(checked.error());
+    }
     if (!response.has_run()) return handler_(std::move(response));
     if (response.run().retry_source().run_id() != request_.run_id()) {
       return refuse_request(make_error(
@@ -101,10 +104,18 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
 
   // Follows the predecessor's retries to the first one that can supply a final state.
   void handle_predecessor(pb::ClientResponse response) {
+    if (response.has_run() && !retried_run_id_.empty() &&
+        response.run().retry_source().run_id() != retried_run_id_) {
+      return refuse_request(make_error(
+          ErrorCode::kConflict,
+          "run_id={} continues run {}, but request_id={:?} belongs to another job; retry that run "
+          "with another request ID",
+          request_.run_id(), retried_run_id_, format_retry_request_id(retried_run_id_)));
+    }
     if (response.is_run_deleted() || is_retryable(response.run())) {
       if (response.has_run()) awaited_run_id_ = response.run().run_id();
-      job_.set_predecessor_run_id(
-          compute_run_id(format_retry_request_id(job_.predecessor_run_id())));
+      retried_run_id_ = job_.predecessor_run_id();
+      job_.set_predecessor_run_id(compute_run_id(format_retry_request_id(retried_run_id_)));
       return read_run(job_.predecessor_run_id(), &RunRetry::handle_predecessor);
     }
     if (response.has_run()) return gather_inputs();
@@ -157,9 +168,22 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   int thinned_slice_count_ = 0;
   bool has_restarted_ = false;
   std::string awaited_run_id_;  // The latest of the predecessor and its retries.
+  std::string retried_run_id_;  // The run whose retry is being read, if any.
 };
 
 }  // namespace
+
+Result<void> check_reserved_id(const std::string& request_id, const std::string& retried_run_id) {
+  const std::string prefix = format_retry_request_id("");
+  if (!request_id.starts_with(prefix) || request_id.size() != prefix.size() + kRunIdLength ||
+      request_id.find_first_not_of("0123456789abcdef", prefix.size()) != std::string::npos ||
+      request_id == format_retry_request_id(retried_run_id)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "request_id={:?} is reserved for the retry of that run; expected another ID",
+                    request_id);
+}
 
 void retry_run(const Membership& membership, RequestSender send_request,
                const pb::ClientRequest::RetryRun& request, ResponseHandler handler) {

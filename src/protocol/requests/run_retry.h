@@ -15,4 +15,8 @@ using RequestSender =
 void retry_run(const Membership& membership, RequestSender send_request,
                const pb::ClientRequest::RetryRun& request, ResponseHandler handler);
 
+// Refuses the default request ID of another run's retry, which that run's continuations follow.
+// `retried_run_id` is empty for a submission.
+Result<void> check_reserved_id(const std::string& request_id, const std::string& retried_run_id);
+
 }  // namespace parareal

@@ -9,6 +9,7 @@
 #include "common/calendar.h"
 #include "common/digest.h"
 #include "scheme/output/output_plan.h"
+#include "scheme/problem/coordinate_spacing.h"
 
 namespace parareal {
 namespace {
@@ -53,12 +54,39 @@ bool is_known_difference(const std::string& left, const std::string& right) {
   return !left.starts_with(right) && !right.starts_with(left);
 }
 
+// float32 cannot tell a shift by whole cells if the coordinate is large against its spacing.
+bool has_moved_coordinate(const pb::StateDescription& left, const pb::StateDescription& right) {
+  return std::ranges::any_of(left.coordinate_ranges(), [&](const pb::CoordinateRange& range) {
+    const auto other =
+        std::ranges::find(right.coordinate_ranges(), range.name(), &pb::CoordinateRange::name);
+    return other != right.coordinate_ranges().end() &&
+           std::max(std::abs(range.first_value() - other->first_value()),
+                    std::abs(range.last_value() - other->last_value())) >
+               kMaxCoordinateError * std::max(range.min_spacing(), other->min_spacing());
+  });
+}
+
+// Only a coordinate that float32 does not resolve needs one.
+void add_coordinate_range(const ModelField& field, pb::StateDescription& description) {
+  if (field.role != PARAREAL_FIELD_COORDINATE || field.values.empty()) return;
+  const double spacing = compute_min_spacing(field.values);
+  const double magnitude = std::max(std::abs(field.values.front()), std::abs(field.values.back()));
+  if (!(magnitude * std::numeric_limits<float>::epsilon() > kMaxCoordinateError * spacing)) return;
+  pb::CoordinateRange& range = *description.add_coordinate_ranges();
+  range.set_name(field.name);
+  range.set_first_value(field.values.front());
+  range.set_last_value(field.values.back());
+  range.set_min_spacing(spacing);
+}
+
 const char* find_layout_difference(const pb::StateDescription& left,
                                    const pb::StateDescription& right) {
   if (is_known_difference(left.shape_digest(), right.shape_digest())) return "shape of the state";
   if (is_known_difference(left.variables_digest(), right.variables_digest()))
     return "names, units, shapes or order of the variables";
-  if (is_known_difference(left.grid_digest(), right.grid_digest())) return "grid coordinates";
+  if (is_known_difference(left.grid_digest(), right.grid_digest()) ||
+      has_moved_coordinate(left, right))
+    return "grid coordinates";
   return is_known_difference(left.mask_digest(), right.mask_digest()) ? "mask" : nullptr;
 }
 
@@ -112,6 +140,7 @@ pb::StateDescription describe_state(const std::vector<ModelField>& fields, doubl
       integrals.push_back(format_field(field));
     } else if (field.role != PARAREAL_FIELD_START_TIME || !clock) {
       grid_fields.push_back(format_field(field));
+      add_coordinate_range(field, description);
     }
   }
   description.set_shape_digest(compute_short_digest(format_shape(get_state_shape(fields))));

@@ -10,6 +10,8 @@
 #include <map>
 #include <set>
 
+#include "scheme/problem/coordinate_spacing.h"
+
 namespace parareal {
 namespace {
 
@@ -19,6 +21,12 @@ struct IndexRange {
   int64_t begin;
   int64_t count;       // Past the end of a longitude axis, the range goes on at index 0.
   int64_t length = 0;  // Of the state's dimension.
+};
+
+// The rules by which a release has resolved a region.
+struct RegionRules {
+  bool uses_units = true;        // The units of a coordinate may identify it as a longitude.
+  bool limits_tolerance = true;  // A limit is widened by at most a fraction of the spacing.
 };
 
 using RangesByDimension = std::map<std::string, IndexRange>;
@@ -39,10 +47,11 @@ bool has_longitude_units(const ModelField& coordinate, const pb::OutputRange& ra
   return !std::ranges::is_sorted(std::array{minimum, range.minimum(), range.maximum(), maximum});
 }
 
-bool contains_value(const pb::OutputRange& range, double value, bool is_periodic) {
+bool contains_value(const pb::OutputRange& range, double value, bool is_periodic,
+                    double max_tolerance) {
   // The coordinates of input files are often float32.
-  const double tolerance =
-      value == std::floor(value) ? 0 : std::abs(value) * std::numeric_limits<float>::epsilon();
+  const double rounding_error = std::abs(value) * std::numeric_limits<float>::epsilon();
+  const double tolerance = value == std::floor(value) ? 0 : std::min(rounding_error, max_tolerance);
   if (is_periodic) value -= 360 * std::floor((value + tolerance - range.minimum()) / 360);
   return value >= range.minimum() - tolerance && value <= range.maximum() + tolerance;
 }
@@ -54,15 +63,19 @@ pb::OutputRange unwrap_limits(pb::OutputRange range) {
 }
 
 Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::OutputRange& range,
-                                    bool is_longitude, std::string_view key_prefix) {
+                                    bool is_longitude, std::string_view key_prefix,
+                                    RegionRules rules) {
   const pb::OutputRange limits = is_longitude ? unwrap_limits(range) : range;
   if (limits.maximum() < limits.minimum()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}{}=[{}, {}] is invalid; expected minimum <= maximum", key_prefix,
                       range.key(), range.minimum(), range.maximum());
   }
+  const double max_tolerance = rules.limits_tolerance
+                                   ? kMaxCoordinateError * compute_min_spacing(coordinate.values)
+                                   : std::numeric_limits<double>::infinity();
   const auto is_selected = [&](double value) {
-    return contains_value(limits, value, is_longitude);
+    return contains_value(limits, value, is_longitude, max_tolerance);
   };
   const std::vector<double>& values = coordinate.values;
   const auto begin = std::ranges::find_if(values, is_selected);
@@ -101,7 +114,7 @@ void shift_longitudes(ModelField& coordinate, const pb::OutputRange& range,
 // Adds the missing coordinates of the selected dimensions to `fields`.
 Result<RangesByDimension> resolve_ranges(std::vector<ModelField>& fields,
                                          const RegionRanges& ranges, std::string_view key_prefix,
-                                         bool uses_units) {
+                                         RegionRules rules) {
   std::map<std::string, int64_t> lengths;
   std::set<std::string> names;
   for (const ModelField& field : fields) {
@@ -130,8 +143,8 @@ Result<RangesByDimension> resolve_ranges(std::vector<ModelField>& fields,
     if (coordinate == fields.end()) coordinate = fields.insert(fields.end(), indexes);
     const ModelField& axis = is_index ? indexes : *coordinate;
     const bool is_longitude =
-        axis.standard_name == "longitude" || (uses_units && has_longitude_units(axis, range));
-    const auto index_range = find_index_range(axis, range, is_longitude, key_prefix);
+        axis.standard_name == "longitude" || (rules.uses_units && has_longitude_units(axis, range));
+    const auto index_range = find_index_range(axis, range, is_longitude, key_prefix, rules);
     RETURN_IF_ERROR(index_range);
     if (index_range->begin + index_range->count > lengths.at(name))
       shift_longitudes(*coordinate, range, fields);
@@ -199,11 +212,9 @@ Result<void> read_box_values(const pb::OutputBox& box, ModelField& field) {
   return {};
 }
 
-// With `uses_units`, the units of a coordinate may identify it as a longitude.
 Result<SelectedRegion> crop_fields(std::vector<ModelField> fields, const RegionRanges& ranges,
-                                   std::string_view key_prefix, bool uses_units) {
-  const Result<RangesByDimension> index_ranges =
-      resolve_ranges(fields, ranges, key_prefix, uses_units);
+                                   std::string_view key_prefix, RegionRules rules) {
+  const Result<RangesByDimension> index_ranges = resolve_ranges(fields, ranges, key_prefix, rules);
   RETURN_IF_ERROR(index_ranges);
   // A model may describe a mask or the weights of an integral with other dimensions than the state.
   for (ModelField& field : fields) {
@@ -250,15 +261,15 @@ const ModelField* find_state_field(std::span<const ModelField> fields, const Mod
 
 Result<SelectedRegion> select_region(std::vector<ModelField> fields, const RegionRanges& ranges,
                                      std::string_view key_prefix) {
-  return crop_fields(std::move(fields), ranges, key_prefix, /*uses_units=*/true);
+  return crop_fields(std::move(fields), ranges, key_prefix, RegionRules());
 }
 
 Result<SelectedRegion> select_planned_region(const std::vector<ModelField>& fields,
                                              const pb::Problem& problem) {
-  // Release 0.3.0 identified a longitude only by its standard name.
-  for (const bool uses_units : {true, false}) {
+  // Release 0.3.0 identified a longitude only by its standard name, and 0.5.0 had no such limit.
+  for (const RegionRules rules : {RegionRules(), {true, false}, {false, false}}) {
     Result<SelectedRegion> region =
-        crop_fields(fields, problem.output_request().region(), "output.region.", uses_units);
+        crop_fields(fields, problem.output_request().region(), "output.region.", rules);
     if (!region && (region.error().code == ErrorCode::kDataLoss ||
                     region.error().code == ErrorCode::kUnavailable))
       return region;  // Of a field's reader.
