@@ -175,7 +175,8 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
 
 Result<void> check_reserved_id(const std::string& request_id, const std::string& retried_run_id) {
   const std::string prefix = format_retry_request_id("");
-  if (!request_id.starts_with(prefix) || request_id.size() != prefix.size() + kRunIdLength ||
+  const size_t run_id_length = compute_run_id(request_id).size();
+  if (!request_id.starts_with(prefix) || request_id.size() != prefix.size() + run_id_length ||
       request_id.find_first_not_of("0123456789abcdef", prefix.size()) != std::string::npos ||
       request_id == format_retry_request_id(retried_run_id)) {
     return {};
