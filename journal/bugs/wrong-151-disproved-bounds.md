@@ -11,6 +11,7 @@ and nothing else had one.
 **Fix.** `disproves_bound` is the only list. A run's status has `disproving_failure_code`, from its own failure or, until it is complete, from the run that it retries. A job also
 records its ancestors that were still active when they were continued, and the API reads their outcomes with its status. Every reader uses that code: a disproved bound becomes
 the largest float64, as an unknown inherited one already did. `consume_job_conditions` enables the probes if the inherited bound is positive, and `serial` runs them too.
+At first they found nothing: at tolerance 0, the perturbation was below the rounding bound. A sequential run now perturbs by at least 256 times that bound.
 
 **Rejected.** Refusing `fetch`, since the states are still of use. Refusing the retry, since a faulty machine can cause the failure. Reading the whole chain for each status,
 which would cost a request per run; the list of unfinished ancestors is empty for any chain of complete runs.

@@ -10,6 +10,7 @@ from support.harness import Client, Cluster, open_cluster, write_job
 from support.model_builders import compile_slab_plugin
 
 KINDS = ("ocean", "plugin", "command")
+OUTPUT = {"snapshots": "4 steps", "compression": True, "precision": "float32"}
 
 
 class Row(NamedTuple):
@@ -33,14 +34,14 @@ ROWS = {
     "solve_timeout_s": Row(777.5),
     "cost": Row({"step_cost_us": 1.5, "mode": "sleep"}),
     "tolerance": Row(1e-7, is_hashed=True, is_inherited=True),
-    "tolerances": Row({"state": 1e-8}, is_hashed=True, is_inherited=True, kinds=()),
+    "tolerances": Row({"state": 1e-8}, is_hashed=True, is_inherited=True, kinds=("plugin",)),
     "schedule": Row("latency", is_hashed=True),
     "splitting": Row(False, is_hashed=True),
     "cpu_class": Row("test-class", is_hashed=True, is_inherited=True),
     "slots_per_solve": Row(2, is_hashed=True, is_inherited=True, kinds=("plugin", "command")),
     "step_multiple": Row(2, is_hashed=True, is_inherited=True, kinds=("command",)),
     "first_step": Row(4, is_hashed=True, kinds=("ocean", "plugin")),
-    "output": Row({"snapshots": "4 steps"}, is_hashed=True, is_inherited=True, kinds=("ocean",)),
+    "output": Row(OUTPUT, is_hashed=True, is_inherited=True, kinds=("ocean",)),
     "scheme": Row({"method": "sequential"}, is_hashed=True, kinds=("ocean", "plugin")),
 }
 # The keys of a command's [model] table that COUNTER_MODEL lacks. All are inherited.
@@ -72,7 +73,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Any:
 
 def list_accepted_keys(client: Client, job_path: Path) -> set[str]:
     stderr = client.run("serial", job_path, "--step", 1, exit_code=2).stderr
-    return set(re.findall(r"\w+", stderr.partition("expected one of: ")[2]))
+    return set(re.findall(r"\w+", stderr.partition("expected one of ")[2]))
 
 
 def select_keys(rows: dict[str, Row], kind: str, includes_hashed: bool) -> dict[str, Any]:
@@ -96,7 +97,9 @@ def test_run_with_every_key_is_fetched_verified_and_continued(
     cluster: Cluster, tmp_path: Path, kind: str
 ) -> None:
     write_counter_job(tmp_path / "job.toml")
-    compile_slab_plugin(tmp_path / "slab")
+    compile_slab_plugin(
+        tmp_path / "slab", create_body='config->get_variable_scale(config, "state");'
+    )
     models = {"ocean": {"grid": [6, 5, 2]}, "plugin": {"source": "slab"}, "command": COUNTER_MODEL}
     base_job = {"steps": 8, "slices": 2, "model": models[kind]}
 

@@ -40,8 +40,15 @@ double compute_norm(const pb::Problem& problem, std::span<const double> state) {
   return norm;
 }
 
-double choose_perturbation_size(const pb::Problem& problem, double magnitude) {
-  return std::max({problem.tolerance(), 1e-9 * magnitude, 1e-30});
+double choose_perturbation_size(const pb::Problem& problem, int slice_index, double magnitude) {
+  // A sequential run probes for its inherited error. Its own tolerance may be 0, and the rounding
+  // bound would hide the growth of so small a perturbation.
+  constexpr double kRoundingFactor = 256;
+  const bool is_sequential =
+      problem.scheme().probes_growth_bound() && problem.scheme().coarse_solver_index() < 0;
+  const double min_size =
+      is_sequential ? kRoundingFactor * get_growth_bound(problem, slice_index).rounding_bound : 0;
+  return std::max({problem.tolerance(), 1e-9 * magnitude, min_size, 1e-30});
 }
 
 void record_model_error(GrowthProbeResult& result, const auto& outcome) {
@@ -89,7 +96,7 @@ class GrowthProbe {
         bound_(get_growth_bound(problem, slice_index)),
         parts_(split_steps(get_step_range(problem, slice_index))),
         magnitude_(compute_norm(problem, start_state)),
-        size_(choose_perturbation_size(problem, magnitude_)) {}
+        size_(choose_perturbation_size(problem, slice_index, magnitude_)) {}
 
   GrowthProbeResult run_perturbations() {
     try_perturbation(pb::PERTURBATION_LAST_BIT, 0x1p-52 * magnitude_);
@@ -253,7 +260,8 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
   const StepRange steps = get_step_range(problem, slice_index);
   const std::optional<int> solver_index = choose_screening_solver(model, steps, result);
   if (!solver_index) return result;
-  const double size = choose_perturbation_size(problem, compute_norm(problem, start_state));
+  const double size =
+      choose_perturbation_size(problem, slice_index, compute_norm(problem, start_state));
   std::mt19937_64 engine(slice_index);
   State state = copy_to_vector(start_state);
   auto value = state.begin();
