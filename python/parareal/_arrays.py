@@ -47,6 +47,7 @@ def _store_entry(name: str, entry: object, path: Path) -> object:
             f"model.inputs.{name}.variable={variable!r}; expected one of {list(data.data_vars)}"
         )
     data = data.copy()
+    data[variable].attrs = _unpack_valid_range(data[variable].attrs, data[variable].encoding)
     # The packing of the array's own file would round values that were changed since.
     data[variable].encoding = {}
     _write_dataset(data, path)
@@ -66,3 +67,33 @@ def _write_dataset(dataset: Any, path: Path) -> None:
         )
         with contextlib.closing(store):
             dataset.dump_to_store(store)
+
+
+def _unpack_valid_range(
+    attributes: Mapping[str, Any], encoding: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Returns `attributes` with their valid range in the units of the decoded values."""
+    numpy: Any = sys.modules["numpy"]  # xarray has imported it.
+    result = dict(attributes)
+    is_unsigned = str(encoding.get("_Unsigned")).lower() == "true"
+    if not is_unsigned and encoding.keys().isdisjoint({"scale_factor", "add_offset"}):
+        return result
+    scale, offset = float(encoding.get("scale_factor", 1)), float(encoding.get("add_offset", 0))
+    stored_type = numpy.dtype(encoding.get("dtype", float))
+    limits = [result.pop("valid_min", None), result.pop("valid_max", None)]
+    if numpy.size(result.get("valid_range")) == len(limits):
+        limits = list(result.pop("valid_range"))
+    for limit, direction in zip(limits, (-1, 1), strict=True):
+        if numpy.asarray(limit).dtype.kind not in "iuf":  # Absent, or text.
+            continue
+        value, is_lower = float(limit), direction < 0
+        if stored_type.kind == "f":
+            value, is_lower = value * scale + offset, direction * scale < 0
+        elif numpy.asarray(limit).dtype.kind == "f" and "scale_factor" in encoding:
+            value += direction * abs(scale)  # It is unpacked, and so subject to the rounding.
+        else:
+            value += 2 ** (8 * stored_type.itemsize) if is_unsigned and value < 0 else 0
+            # Half a step keeps the limit itself valid, however xarray rounded it.
+            value, is_lower = (value + direction / 2) * scale + offset, direction * scale < 0
+        result["valid_min" if is_lower else "valid_max"] = value
+    return result

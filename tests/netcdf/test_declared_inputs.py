@@ -1,7 +1,10 @@
 """No date, depth, packing or key that a file or a job declares is dropped."""
 
+import netCDF4
 import numpy as np
 import pytest
+import xarray
+from parareal._arrays import store_input_arrays
 from support.input_advice import parse_advice, select_choices
 from support.netcdf_files import (
     CommandSolver,
@@ -104,6 +107,24 @@ def test_integer_packing_is_exact(tmp_path):
     dataset.thetao.attrs = {"units": "degC", "add_offset": np.int32(-1_600_000_000)}
     result, _ = read_initial_state(tmp_path, dataset)
     np.testing.assert_array_equal(result.temperature[0, 0, 0], [10, 20])
+
+
+@pytest.mark.parametrize("scale", [0.001, -0.001])
+def test_array_has_the_valid_range_of_its_packed_file(tmp_path, scale):
+    make_dataset(0, lon=[10.0, 11, 12, 13]).drop_vars("thetao").to_netcdf(tmp_path / "packed.nc")
+    with netCDF4.Dataset(tmp_path / "packed.nc", "a") as file:
+        variable = file.createVariable("thetao", "i2", ("depth", "lat", "lon"))
+        variable[:] = np.broadcast_to([-2001, -2000, 9000, 9001], variable.shape)
+        variable.setncatts(
+            {"units": "degC", "scale_factor": np.float32(scale), "add_offset": np.float32(10)}
+        )
+        variable.valid_range = np.int16([-2000, 9000])
+    entry = {"data": xarray.load_dataset(tmp_path / "packed.nc").thetao, "use_valid_range": True}
+    with store_input_arrays({"model": {"inputs": {"initial_temperature": entry}}}) as job:
+        table = job["model"]["inputs"]["initial_temperature"]
+        inputs = {"initial_temperature": table | {"path": str(table["path"])}}
+        result, _ = solve_job(tmp_path, {"dt_s": 1, "inputs": inputs}, "--step", 0)
+    np.testing.assert_array_equal(result.sea_mask[0, 0], [0, 1, 1, 0])
 
 
 @pytest.mark.parametrize(
