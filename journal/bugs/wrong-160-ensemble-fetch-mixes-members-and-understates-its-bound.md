@@ -10,4 +10,4 @@
 **Fix.** A directory with a member that the fetch would not replace is refused before anything changes; deleting it could destroy the only copy. The summary's bound is the largest of the trajectories,
 means and snapshots. The file beside a NetCDF result gets the checks of a single run.
 
-**Test.** The last two tests of `tests/cli/test_destinations.py`.
+**Test.** `test_ensemble_is_not_mixed_with_the_members_of_another` and `test_bound_of_an_ensemble_covers_its_rounded_means` in `tests/cli/test_destinations.py`.

@@ -162,3 +162,15 @@ def test_bound_of_an_ensemble_covers_its_rounded_means(
     cluster.run("run", make_job(**TINY_JOB, name=name, output=output, ensemble=table))
     summary = cluster.read_json("fetch", "--ensemble", name, "--output", path)
     assert summary["error_bound"] == xarray.load_dataset(path).error_bound.max() > 0
+
+
+def test_repeated_ensemble_has_the_settings_of_its_earlier_members(
+    cluster: Cluster, make_job: JobFactory, tmp_path: Path
+) -> None:
+    name, path = uuid.uuid4().hex, tmp_path / "result.nc"
+    for values in ({"model.seed": [1, 2]}, {"model.seed": [1, 2, 3], "slices": [4, 4, 2]}):
+        job_path = make_job(**TINY_JOB, name=name, ensemble={"values": values})
+        cluster.run("submit", job_path, "--request-id", name)
+    cluster.run("wait", "--ensemble", name)
+    cluster.run("fetch", "--ensemble", name, "--output", path)
+    assert xarray.load_dataset(path)["slices"].values.tolist() == [4, 4, 2]

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
 #include "cli/results/zarr_directory.h"
@@ -84,6 +85,27 @@ Result<std::vector<MemberResult>> find_second_series(std::vector<MemberResult> m
   if (missing_count == 0) return members;
   return make_error(ErrorCode::kConflict,
                     "only {} members have both means and snapshots; use --series", present_count);
+}
+
+// A repeated submission may vary a key that the earlier members had by default. Their jobs have it.
+Result<void> complete_settings(ClusterClient& client, json& statuses) {
+  json all_settings = json::object();
+  for (const json& status : statuses)
+    all_settings.update(status.at("ensemble").value("settings", json::object()));
+  for (json& status : statuses) {
+    json settings = status.at("ensemble").value("settings", json::object());
+    if (settings.size() == all_settings.size()) continue;
+    const Result<json> details = client.call(
+        "GET", fmt::format("/v1/runs/{}?job=1", status.at("run_id").get<std::string>()));
+    RETURN_IF_ERROR(details);
+    const json& job = details->at("job");
+    for (const auto& [key, value] : all_settings.items()) {
+      const json::json_pointer pointer("/" + boost::replace_all_copy(key, ".", "/"));
+      if (!settings.contains(key) && job.contains(pointer)) settings[key] = job.at(pointer);
+    }
+    status["ensemble"]["settings"] = std::move(settings);
+  }
+  return {};
 }
 
 using MemberPathGetter = std::function<fs::path(int member_index)>;
@@ -225,6 +247,7 @@ Result<json> fetch_ensemble(ClusterClient& client, const std::string& key,
   Result<json> summary = client.call("GET", "/v1/ensembles/" + escape_url_component(key));
   RETURN_IF_ERROR(summary);
   if (!options.read.allows_partial) RETURN_IF_ERROR(check_completeness(*summary));
+  RETURN_IF_ERROR(complete_settings(client, summary->at("members")));
   const json& members = summary->at("members");
   const auto member = std::ranges::find_if(members, has_saved_slice);
   if (member == members.end())
