@@ -2,9 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
+#include "api/authenticator.h"
 #include "cli/support/console.h"
 #include "common/cluster_id.h"
 #include "job/json_reader.h"
@@ -28,7 +30,10 @@ json make_run_report(const RecoveredRun& run) {
           {"missing_output_count", run.missing_output_count},
           {"missing_input_count", run.missing_input_count},
           {"is_reopened", run.is_reopened},
-          {"has_other_job", run.has_other_job}};
+          {"has_other_job", run.has_other_job},
+          {"has_merged_control", run.has_merged_control},
+          {"has_lost_predecessor", run.has_lost_predecessor},
+          {"damaged_data_set_ids", run.damaged_data_set_ids}};
 }
 
 json make_data_set_report(const RecoveredRun& record) {
@@ -37,8 +42,59 @@ json make_data_set_report(const RecoveredRun& record) {
   if (!data_set.has_content()) state = record.value.has_definition() ? "incomplete" : "lost";
   return {{"data_set_id", record.value.summary().run_id()},
           {"name", data_set.name()},
+          {"former_name", record.former_name.empty() ? json() : json(record.former_name)},
           {"state", state},
           {"missing_blob_count", record.missing_input_count}};
+}
+
+// Of the record that a source cluster had, and the new one does not have.
+json make_dropped_record_report(const RecoveredRun& record) {
+  const pb::RunDefinition& definition = record.other_versions.back().value.definition();
+  json report{{"id", record.value.summary().run_id()}};
+  if (definition.data_set().has_access_token()) {
+    report.update(
+        {{"kind", "token"}, {"name", api::make_principal(definition.data_set()).token_name}});
+  } else if (definition.has_data_set()) {
+    report.update({{"kind", "data set"}, {"name", definition.data_set().name()}});
+  } else {
+    report.update({{"kind", "run"}, {"name", definition.job().name()}});
+  }
+  return report;
+}
+
+void add_record_report(const RecoveredRun& run, json& report) {
+  const pb::RunSummary& summary = run.value.summary();
+  const pb::DataSet& data_set = run.value.definition().data_set();
+  if (summary.is_deleted()) {
+    if (run.has_dropped_record)
+      report["dropped_records"].push_back(make_dropped_record_report(run));
+  } else if (data_set.has_access_token()) {
+    report["tokens"].push_back({{"name", api::make_principal(data_set).token_name},
+                                {"has_other_secret", run.has_other_job}});
+  } else if (summary.is_data_set()) {
+    report["data_sets"].push_back(make_data_set_report(run));
+  } else if (run.value.has_definition()) {
+    report["runs"].push_back(make_run_report(run));
+  } else {
+    report["lost_runs"].push_back(summary.run_id());
+  }
+}
+
+std::string format_token_lines(const json& tokens) {
+  std::string text;
+  std::vector<std::string> names;
+  for (const json& token : tokens) {
+    names.push_back(token.at("name"));
+    if (token.at("has_other_secret")) {
+      text += fmt::format("\nAnother cluster's token with the name {} is not valid.", names.back());
+    }
+  }
+  if (names.empty()) return text;
+  std::ranges::sort(names);
+  return text + fmt::format(
+                    "\nThese tokens are valid: {}. Revoke again any that were revoked after these "
+                    "disks were last used.",
+                    fmt::join(names, ", "));
 }
 
 std::vector<std::string> list_findings(const json& run) {
@@ -51,6 +107,12 @@ std::vector<std::string> list_findings(const json& run) {
     findings.push_back(fmt::format("{} inputs are lost", count));
   }
   if (run.at("has_other_job")) findings.emplace_back("another job with its ID was left out");
+  if (run.at("has_merged_control"))
+    findings.emplace_back("it has another cluster's hold or longer retention");
+  if (run.at("has_lost_predecessor"))
+    findings.emplace_back("the run that it continues was left out");
+  for (const std::string id : run.at("damaged_data_set_ids"))
+    findings.push_back(fmt::format("its data set {} is lost or damaged", id));
   return findings;
 }
 
@@ -90,21 +152,14 @@ json make_recovery_report(const RecoveryPlan& plan,
               {"absent_nodes", plan.absent_names},
               {"runs", json::array()},
               {"data_sets", json::array()},
+              {"tokens", json::array()},
+              {"dropped_records", json::array()},
               {"lost_runs", json::array()}};
   for (const auto& inventory : inventories) report["nodes"].push_back(make_node_report(inventory));
   int deleted_count = 0;
   for (const RecoveredRun& run : plan.runs) {
-    if (run.value.summary().is_data_set()) {
-      if (!run.value.summary().is_deleted() &&
-          !run.value.definition().data_set().has_access_token())
-        report["data_sets"].push_back(make_data_set_report(run));
-    } else if (run.value.summary().is_deleted()) {
-      ++deleted_count;
-    } else if (run.value.has_definition()) {
-      report["runs"].push_back(make_run_report(run));
-    } else {
-      report["lost_runs"].push_back(run.value.summary().run_id());
-    }
+    add_record_report(run, report);
+    deleted_count += run.value.summary().is_deleted() && !run.value.summary().is_data_set();
   }
   report["deleted_run_count"] = deleted_count;
   return report;
@@ -140,7 +195,15 @@ std::string format_recovery_report(const json& report) {
     text += fmt::format("\nData set {} is {}{}.",
                         data_set.at(state == "lost" ? "data_set_id" : "name").dump(), state,
                         state == "complete" ? "" : "; repeat its import");
+    if (!data_set.at("former_name").is_null())
+      text += fmt::format(" Its name was {}.", data_set.at("former_name").dump());
   }
+  for (const json& record : report.at("dropped_records")) {
+    text += fmt::format("\nThe {} {} with the ID {} is deleted, although a directory still has it.",
+                        record.at("kind").get<std::string>(), record.at("name").dump(),
+                        record.at("id").get<std::string>());
+  }
+  text += format_token_lines(report.at("tokens"));
   if (const std::vector<std::string> names = report.at("absent_nodes"); !names.empty()) {
     text += fmt::format(
         "\nThese nodes are no longer members: {}. Submissions, outcomes and deletions that only "

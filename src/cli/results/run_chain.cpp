@@ -5,6 +5,7 @@
 
 #include "job/job_conditions.h"
 #include "job/output_json.h"
+#include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 
@@ -77,6 +78,15 @@ Result<void> check_layouts(const RunDescription& earlier, const RunDescription& 
   return {};
 }
 
+// Whether the run was submitted with a changed state of its predecessor, as by a perturbation.
+// The cluster compares the state only if it is the final one.
+Result<bool> has_modified_state(const RemoteRun& run, bool continues_final_state) {
+  const Result<json> status = run.get_status("?job=1");
+  RETURN_IF_ERROR(status);
+  return status->contains(json::json_pointer("/ensemble/settings/perturbation.realization")) ||
+         (continues_final_state && status->value("has_other_initial_state", false));
+}
+
 // Empty at the first run that `options` selects.
 Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
                                                     const ChainOptions& options,
@@ -112,6 +122,20 @@ Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
     return refuse_predecessor(fmt::format("{}has no saved slice that ends at first_step={}",
                                           predecessor->is_partial() ? "is not complete and " : "",
                                           step_index));
+  }
+  // After a restore, another job can have the predecessor's ID.
+  const pb::Blob* initial_state = find_initial_state(result.get_job().get_problem());
+  const Digest& saved_digest = last_slice->certificate.output().digest();
+  if (initial_state != nullptr && initial_state->digest() != saved_digest) {
+    const int slice_count = predecessor->get_job().get_problem().slice_count();
+    const Result<bool> is_modified = has_modified_state(
+        result.get_run(), last_slice->certificate.slice_index() == slice_count - 1);
+    RETURN_IF_ERROR(is_modified);
+    if (!*is_modified) {
+      return refuse_predecessor(fmt::format(
+          "has the state sha256={} at first_step={}, not the continued one with sha256={}",
+          format_hex(saved_digest), step_index, format_hex(initial_state->digest())));
+    }
   }
   predecessor->truncate_slices(last_slice->certificate.slice_index() + 1);
   return std::optional(*std::move(predecessor));

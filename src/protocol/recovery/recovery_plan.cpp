@@ -9,7 +9,10 @@
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/gossip/cluster_identity.h"
 #include "protocol/placement/record_group.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
+#include "protocol/recovery/data_set_merge.h"
+#include "protocol/recovery/predecessor_links.h"
 #include "protocol/slices/saved_blobs.h"
 #include "protocol/slices/slice.h"
 #include "protocol/slices/slice_replicator.h"
@@ -34,10 +37,8 @@ std::vector<ClusterId> list_lineage_ids(const pb::ClusterIdentity& identity) {
 
 // Fails unless the clusters are connected by common ancestors.
 Result<std::set<ClusterId>> collect_ancestor_ids(Directories directories) {
-  if (std::ranges::all_of(directories, [](const pb::DirectoryInventory* directory) {
-        return !directory->has_cluster() && directory->runs().empty() &&
-               directory->records().empty();
-      })) {
+  if (std::ranges::none_of(directories,
+                           [](const auto* directory) { return has_cluster_data(*directory); })) {
     return make_error(ErrorCode::kInvalidArgument,
                       "none of the {} data directories, such as {}, has data of a cluster",
                       directories.size(), directories.front()->path());
@@ -63,15 +64,10 @@ Result<std::set<ClusterId>> collect_ancestor_ids(Directories directories) {
                     format_cluster_id(directories.front()->cluster().id()));
 }
 
-void plan_members(const InventoriesByName& inventories, const Directories& directories,
+void plan_members(const InventoriesByName& inventories, const SourceCluster& first_cluster,
                   RecoveryPlan& plan) {
-  int latest_generation = 0;
-  for (const pb::DirectoryInventory* directory : directories) {
-    latest_generation = std::max(latest_generation, directory->cluster().ancestor_ids_size());
-  }
   std::map<std::string, pb::Member> former_members;
-  for (const pb::DirectoryInventory* directory : directories) {
-    if (directory->cluster().ancestor_ids_size() < latest_generation) continue;
+  for (const pb::DirectoryInventory* directory : first_cluster.directories) {
     for (const pb::Member& member : directory->members()) {
       former_members[member.name()] = merge_members(member, former_members[member.name()]);
     }
@@ -153,54 +149,49 @@ void mark_record_lost(pb::Member& first_member, pb::RunSummary& summary) {
   if (summary.state() == pb::RUN_STATE_RUNNING) summary.set_state(pb::RUN_STATE_FAILED);
 }
 
-// A data set's register may be older than the runs that name it.
-void restore_references(std::vector<RecoveredRun>& runs) {
-  std::map<std::string, pb::RunDefinition*> data_sets_by_id;
-  for (RecoveredRun& run : runs) {
-    if (run.value.definition().has_data_set())
-      data_sets_by_id[run.value.summary().run_id()] = run.value.mutable_definition();
-  }
-  for (const RecoveredRun& run : runs) {
-    const std::string& run_id = run.value.summary().run_id();
-    for (const std::string& data_set_id : run.value.definition().job().data_set_ids()) {
-      const auto entry = data_sets_by_id.find(data_set_id);
-      if (entry == data_sets_by_id.end()) continue;
-      entry->second->mutable_job()->clear_retention_days();
-      auto& references = *entry->second->mutable_data_set()->mutable_references();
-      if (std::ranges::count(references, run_id, &pb::DataSetReference::run_id) == 0)
-        references.Add()->set_run_id(run_id);
+RecoveredRuns merge_runs(const std::vector<SourceCluster>& clusters, int64_t wall_time_ms) {
+  std::map<std::string, RunEvidence> evidence_by_run_id;
+  for (const SourceCluster& cluster : clusters) {
+    const auto get_evidence = [&](const std::string& run_id) -> ClusterEvidence& {
+      return evidence_by_run_id[run_id].try_emplace(cluster.rank, &cluster).first->second;
+    };
+    for (const pb::DirectoryInventory* directory : cluster.directories) {
+      for (const pb::RunSummary& summary : directory->runs())
+        get_evidence(summary.run_id()).summaries.push_back(&summary);
+      for (const pb::DirectoryInventory::Record& record : directory->records())
+        get_evidence(record.stored().decided().summary().run_id()).records.push_back(&record);
     }
   }
+  RecoveredRuns runs;
+  for (const auto& [run_id, evidence] : evidence_by_run_id)
+    runs[run_id] = merge_run(evidence, wall_time_ms);
+  merge_data_sets(runs);
+  check_predecessor_links(runs);
+  return runs;
 }
 
-void plan_runs(const InventoriesByName& inventories, RecoveryPlan& plan) {
-  std::map<std::string_view, RunEvidence> evidence_by_run_id;
+void plan_runs(const InventoriesByName& inventories, const std::vector<SourceCluster>& clusters,
+               RecoveryPlan& plan) {
   BlobLocations locations;
   int64_t wall_time_ms = 0;
   for (const pb::Member& member : plan.members) {
     const pb::NodeInventory& inventory = *inventories.at(member.name());
     wall_time_ms = std::max(wall_time_ms, inventory.created_at_ms());
     for (const pb::DirectoryInventory& directory : inventory.directories()) {
-      const int generation = directory.cluster().ancestor_ids_size();
-      for (const pb::RunSummary& summary : directory.runs()) {
-        evidence_by_run_id[summary.run_id()].generations_and_summaries.emplace_back(generation,
-                                                                                    &summary);
-      }
-      for (const pb::DirectoryInventory::Record& record : directory.records()) {
-        const std::string& run_id = record.stored().decided().summary().run_id();
-        evidence_by_run_id[run_id].generations_and_records.emplace_back(generation, &record);
-      }
       for (const Digest& digest : directory.blob_digests()) locations[digest].push_back(&member);
     }
   }
-  for (const auto& [run_id, evidence] : evidence_by_run_id) {
-    RecoveredRun& run = plan.runs.emplace_back(merge_run(evidence, wall_time_ms));
+  RecoveredRuns runs = merge_runs(clusters, wall_time_ms);
+  for (auto& [run_id, run] : runs) {
     if (run.value.has_definition()) {
+      update_index_entry(run.value);
       place_run(plan.members, locations, run);
     } else if (!run.value.summary().is_deleted()) {
       mark_record_lost(plan.members.front(), *run.value.mutable_summary());
     }
   }
+  find_damaged_data_sets(runs);
+  for (auto& [run_id, run] : runs) plan.runs.push_back(std::move(run));
 }
 
 void add_member_rows(const RecoveryPlan& plan, const std::string& own_name, Metadata& metadata) {
@@ -315,8 +306,10 @@ Result<RecoveryPlan> plan_recovery(const std::vector<pb::NodeInventory>& invento
     }
   }
   Directories directories;
+  std::vector<const pb::NodeInventory*> sorted_inventories;
   ClusterId cluster_id = 0;
   for (const auto& [name, inventory] : inventories_by_name) {
+    sorted_inventories.push_back(inventory);
     cluster_id = compute_hash(fmt::format("{}:{}", name, inventory->inventory_id()), cluster_id);
     for (const auto& directory : inventory->directories()) directories.push_back(&directory);
   }
@@ -327,9 +320,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<pb::NodeInventory>& invento
   RecoveryPlan plan;
   plan.identity.set_id(cluster_id | 1);
   plan.identity.mutable_ancestor_ids()->Assign(ancestor_ids->begin(), ancestor_ids->end());
-  plan_members(inventories_by_name, directories, plan);
-  plan_runs(inventories_by_name, plan);
-  restore_references(plan.runs);
+  const std::vector<SourceCluster> clusters = list_source_clusters(sorted_inventories);
+  plan_members(inventories_by_name, clusters.front(), plan);
+  plan_runs(inventories_by_name, clusters, plan);
   return plan;
 }
 
@@ -337,8 +330,9 @@ Metadata make_recovered_rows(const RecoveryPlan& plan, const pb::NodeInventory& 
                              Metadata metadata) {
   CHECK(std::ranges::count(plan.members, inventory.name(), &pb::Member::name) == 1,
         "node {} is no member of the recovered cluster", inventory.name());
+  // A slice log does not name its job, so it may belong to another one with the run's ID.
   for (const char* prefix : {kMemberKeyPrefix, kRunKeyPrefix, kRecordKeyPrefix,
-                             kSavedSliceKeyPrefix, kRunEndKeyPrefix}) {
+                             kSavedSliceKeyPrefix, kRunEndKeyPrefix, kSliceKeyPrefix}) {
     erase_rows(metadata, prefix);
   }
   add_member_rows(plan, inventory.name(), metadata);
@@ -350,7 +344,6 @@ Metadata make_recovered_rows(const RecoveryPlan& plan, const pb::NodeInventory& 
     const pb::RunSummary& summary = run.value.summary();
     metadata[kRunKeyPrefix + summary.run_id()] = summary.SerializeAsString();
     if (!run.value.has_definition()) continue;
-    if (run.has_other_job) erase_rows(metadata, kSliceKeyPrefix + summary.run_id());
     add_pin_rows(run, digests, metadata);
     if (std::ranges::count(summary.holders(), inventory.name(), &pb::NodeReference::name) > 0) {
       add_record_rows(run, metadata);

@@ -5,6 +5,7 @@
 //   IDs. Nodes that have applied different plans therefore never meet.
 // - Every holder of a record starts with its whole content, so no quorum depends on an absent disk.
 // - No intact blob of a run that the plan keeps is left without a pin.
+// - What a source cluster has and the plan lacks is marked in a RecoveredRun, for the report.
 #pragma once
 
 #include <map>

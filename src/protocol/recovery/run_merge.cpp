@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <climits>
 #include <deque>
+#include <limits>
 #include <map>
+#include <set>
 #include <tuple>
 
-#include "protocol/placement/cpu_classes.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/record/record_election.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
@@ -17,150 +19,102 @@
 namespace parareal {
 namespace {
 
-struct Candidate {
-  int generation;
-  const pb::Register* value;
-  const pb::Ballot* ballot;  // Null if the value is known to be decided.
-};
+using Views = std::vector<const ClusterView*>;  // In order of rank.
 
-// `record_lost` only says that the outcome is unknown.
-bool has_outcome(const pb::Register& value) {
-  return value.summary().state() != pb::RUN_STATE_RUNNING &&
-         value.failure().code() != "record_lost";
+// Omits the IDs that an earlier recovery may have replaced. 0 for a provisional definition.
+uint64_t compute_job_hash(pb::RunDefinition definition) {
+  definition.mutable_job()->clear_data_set_ids();
+  definition.mutable_job()->clear_predecessor_run_id();
+  return compute_definition_hash(definition);
 }
 
-// The generation comes first, so that an ancestor's later deletions do not undo a restore.
-bool is_superseded(const Candidate& first, const Candidate& second) {
-  const auto get_order = [](const Candidate& candidate) {
-    const pb::Register& value = *candidate.value;
-    return std::tuple(candidate.generation, value.summary().is_deleted(), has_outcome(value),
-                      !value.definition().job().awaits_predecessor(),
-                      !needs_cpu_class(value.definition().job().problem()),
-                      value.summary().version(), candidate.ballot == nullptr);
+// Infinite for a run that never expires.
+double get_retention_limit_days(const pb::RunSummary& summary, const pb::Job& job) {
+  const double retention_days = get_retention_days(summary, job);
+  return retention_days > 0 ? retention_days : std::numeric_limits<double>::infinity();
+}
+
+bool may_be_same_submission(const pb::Register& first, const pb::Register& second) {
+  const int64_t first_time_ms = get_submission_time_ms(first);
+  const int64_t second_time_ms = get_submission_time_ms(second);
+  return first_time_ms == 0 || second_time_ms == 0 || first_time_ms == second_time_ms;
+}
+
+bool is_token(const ClusterView& view) {
+  return view.value.definition().data_set().has_access_token();
+}
+
+// The views with a deletion, except those that a restore has undone. A revocation is never undone,
+// and without its record, a data set may be a token.
+Views list_deletions(const std::vector<ClusterView>& views) {
+  const auto is_data_set = [](const ClusterView& view) {
+    return view.value.definition().has_data_set() && !is_token(view);
   };
-  if (get_order(first) != get_order(second)) return get_order(first) < get_order(second);
-  return first.ballot && second.ballot && is_lower_ballot(*first.ballot, *second.ballot);
+  const bool is_final =
+      views.front().value.summary().is_data_set() &&
+      (std::ranges::any_of(views, is_token) || std::ranges::none_of(views, is_data_set));
+  Views deletions;
+  for (const ClusterView& view : views) {
+    const auto undoes_deletion = [&](const ClusterView& other) {
+      return !other.tombstone && other.cluster->overrides(*view.cluster);
+    };
+    if (view.tombstone && (is_final || std::ranges::none_of(views, undoes_deletion)))
+      deletions.push_back(&view);
+  }
+  return deletions;
 }
 
-// Returns generation -1 and an empty summary if no catalog has the run.
-std::pair<int, pb::RunSummary> find_latest_summary(const RunEvidence& evidence) {
-  std::pair<int, pb::RunSummary> latest{-1, {}};
-  for (const auto& [generation, summary] : evidence.generations_and_summaries) {
-    if (generation > latest.first ||
-        (generation == latest.first && is_newer_summary(*summary, latest.second))) {
-      latest = {generation, *summary};
-    }
-  }
-  return latest;
+bool is_deleted_by(const ClusterView& view, const ClusterView& deletion) {
+  if (&view == &deletion || is_token(view)) return true;
+  // The deletion may be an expiry that the other cluster's `update` has postponed.
+  const pb::Job& job = view.value.definition().job();
+  const pb::RunSummary& summary = view.value.summary();
+  const bool has_longer_retention =
+      summary.control().has_retention_days() &&
+      get_retention_limit_days(summary, job) > get_retention_limit_days(*deletion.tombstone, job);
+  return deletion.cluster->overrides(*view.cluster) &&
+         may_be_same_submission(view.value, deletion.value) && !has_longer_retention;
 }
 
-// An accepted value may have been decided by absent disks and acknowledged, so it counts unless a
-// disk proves that its version has another value.
-std::vector<Candidate> list_candidates(const RunEvidence& evidence, int published_generation,
-                                       const pb::RunSummary& published) {
-  std::vector<Candidate> candidates;
-  std::map<int, uint64_t> decided_versions;
-  for (const auto& [generation, record] : evidence.generations_and_records) {
-    const pb::Register& decided = record->stored().decided();
-    if (!is_created(decided.summary())) continue;
-    candidates.push_back({generation, &decided, nullptr});
-    decided_versions[generation] =
-        std::max(decided_versions[generation], decided.summary().version());
-  }
-  for (const auto& [generation, record] : evidence.generations_and_records) {
-    const pb::AcceptorState& acceptor = record->stored().acceptor();
-    const pb::RunSummary& accepted = acceptor.accepted_value().summary();
-    const bool is_refuted =
-        generation == published_generation && published.version() >= accepted.version() &&
-        accepted.state() != pb::RUN_STATE_RUNNING &&
-        (accepted.state() != published.state() || accepted.is_deleted() != published.is_deleted());
-    if (accepted.version() > decided_versions[generation] && !is_refuted) {
-      candidates.push_back({generation, &acceptor.accepted_value(), &acceptor.accepted()});
-    }
-  }
-  return candidates;
+// The first cluster decides which job the ID means. Another may have started or completed that job.
+const ClusterView& choose_view(const Views& kept_views) {
+  const pb::Register& first = kept_views.front()->value;
+  const auto get_progress = [&](const ClusterView* view) {
+    const pb::Register& value = view->value;
+    return std::tuple(is_same_record(first.definition(), value.definition()),
+                      !is_provisional(value.definition()),
+                      !has_outcome(first) && value.summary().state() == pb::RUN_STATE_COMPLETE);
+  };
+  return **std::ranges::max_element(kept_views, {}, get_progress);
 }
 
-void merge_slices(const RunEvidence& evidence, RecoveredRun& run) {
-  const uint64_t definition_hash = compute_definition_hash(run.value.definition());
+void merge_slices(const RunEvidence& evidence, const Views& kept_views, RecoveredRun& run) {
+  const pb::RunDefinition& definition = run.value.definition();
   std::map<int, const pb::SavedSlice*> slices_by_index;
-  for (const auto& [generation, record] : evidence.generations_and_records) {
-    const pb::Register& decided = record->stored().decided();
-    if (!is_created(decided.summary())) continue;
-    const uint64_t hash = compute_definition_hash(decided.definition());
-    run.has_other_job |= are_different_definitions(hash, definition_hash);
-    if (hash != definition_hash) continue;
-    // The certificates are a function of the job, so any disk's will do.
-    for (const pb::SavedSlice& slice : record->slices()) {
-      slices_by_index.emplace(slice.certificate().slice_index(), &slice);
+  for (const auto& [rank, cluster_evidence] : evidence) {
+    const bool is_kept =
+        std::ranges::count(kept_views, cluster_evidence.cluster, &ClusterView::cluster) > 0;
+    for (const auto* record : cluster_evidence.records) {
+      const pb::Register& decided = record->stored().decided();
+      if (!is_created(decided.summary())) continue;
+      const bool is_same = is_same_record(decided.definition(), definition);
+      run.has_other_job |= is_kept && !is_same;
+      if (!is_same || is_provisional(definition)) continue;
+      // The certificates are a function of the job, so any disk's will do.
+      for (const pb::SavedSlice& slice : record->slices())
+        slices_by_index.emplace(slice.certificate().slice_index(), &slice);
     }
   }
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
 }
 
-RecordContent get_content(const pb::DirectoryInventory::Record& record) {
-  RecordContent content{record.stored().decided(), {}, !record.stored().is_unverified()};
-  for (const pb::SavedSlice& slice : record.slices())
-    content.slices[slice.certificate().slice_index()] = slice;
-  return content;
-}
-
-// Replaces each unverified record by the result of its election, which `elected_records` owns.
-RunEvidence elect_records(const RunEvidence& evidence,
-                          std::deque<pb::DirectoryInventory::Record>& elected_records) {
-  RunEvidence result = evidence;
-  for (auto& [generation, record] : result.generations_and_records) {
-    if (!record->stored().is_unverified()) continue;
-    std::vector<RecordContent> others;
-    for (const auto& [other_generation, other] : evidence.generations_and_records) {
-      if (other != record) others.push_back(get_content(*other));
-    }
-    RecordContent content = get_content(*record);
-    elect_record(content, others);
-    pb::DirectoryInventory::Record& elected = elected_records.emplace_back(*record);
-    *elected.mutable_stored()->mutable_decided() = content.value;
-    for (pb::SavedSlice& slice : *elected.mutable_slices())
-      slice = content.slices.at(slice.certificate().slice_index());
-    record = &elected;
-  }
-  return result;
-}
-
-RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
-  const auto [published_generation, published] = find_latest_summary(evidence);
-  const std::vector<Candidate> candidates =
-      list_candidates(evidence, published_generation, published);
-  const auto latest = std::ranges::max_element(candidates, is_superseded);
-  RecoveredRun run;
-  if (latest == candidates.end() ||
-      (published.is_deleted() && published_generation >= latest->generation)) {
-    *run.value.mutable_summary() = published;
-    run.value.mutable_summary()->set_version(published.version() + 1);
-    return run;
-  }
-
-  run.value = *latest->value;
+void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, RecoveredRun& run) {
   pb::RunSummary& summary = *run.value.mutable_summary();
-  summary.set_version(std::max(summary.version(), published.version()) + 1);
-  if (published_generation > latest->generation) summary.set_is_deleted(false);
-  if (summary.is_deleted()) {
-    run.value.clear_definition();
-    return run;
-  }
-  // Nodes release states once the catalog shows the thinning.
-  if (published_generation >= latest->generation) {
-    summary.set_thinned_slice_count(
-        std::max(summary.thinned_slice_count(), published.thinned_slice_count()));
-  }
-  merge_slices(evidence, run);
   const bool has_all_slices =
       std::ssize(run.slices) == run.value.definition().job().problem().slice_count();
-  if (has_outcome(run.value) && (summary.state() != pb::RUN_STATE_COMPLETE || has_all_slices)) {
-    return run;
-  }
+  if (has_outcome(run.value) && (summary.state() != pb::RUN_STATE_COMPLETE || has_all_slices))
+    return;
 
-  const pb::RunState published_state =
-      published_generation >= latest->generation ? published.state() : pb::RUN_STATE_RUNNING;
   const bool had_ended =
       summary.state() != pb::RUN_STATE_RUNNING || published_state != pb::RUN_STATE_RUNNING;
   summary.set_state(pb::RUN_STATE_RUNNING);
@@ -176,15 +130,160 @@ RecoveredRun merge_replicas(const RunEvidence& evidence, int64_t wall_time_ms) {
   } else {
     run.is_reopened = had_ended;
   }
+}
+
+// Takes the longer retention, and a hold.
+void merge_control(const pb::RunSummary& other, RecoveredRun& run) {
+  const pb::RunSummary& summary = run.value.summary();
+  const pb::Job& job = run.value.definition().job();
+  pb::RunControl control;
+  if (get_retention_limit_days(other, job) > get_retention_limit_days(summary, job))
+    control.set_retention_days(get_retention_days(other, job));
+  if (is_held(other) && is_active(summary) && !is_held(summary)) control.set_is_held(true);
+  if (control.ByteSizeLong() == 0) return;
+  control.set_version(std::max(summary.control().version(), other.control().version()) + 1);
+  adopt_control(control, run.value);
+  run.has_merged_control = true;
+}
+
+// The record of a referencing run may be on none of the given disks.
+void merge_data_set(const pb::DataSet& other, pb::DataSet& data_set) {
+  data_set.set_copy_count(std::max(data_set.copy_count(), other.copy_count()));
+  std::set<std::string> run_ids;
+  for (const pb::DataSetReference& reference : data_set.references())
+    run_ids.insert(reference.run_id());
+  for (const pb::DataSetReference& reference : other.references()) {
+    if (run_ids.insert(reference.run_id()).second) *data_set.add_references() = reference;
+  }
+}
+
+void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView>& views,
+                      const Views& kept_views, int64_t wall_time_ms, RecoveredRun& run) {
+  const ClusterView& chosen = choose_view(kept_views);
+  run.value = chosen.value;
+  run.source_rank = chosen.cluster->rank;
+  pb::RunSummary& summary = *run.value.mutable_summary();
+  summary.clear_is_deleted();
+  summary.clear_deleted_submitted_at_ms();
+  summary.clear_deleted_import_id();
+  merge_slices(evidence, kept_views, run);
+
+  Views same_views;
+  pb::RunState published_state =
+      chosen.tombstone ? pb::RUN_STATE_RUNNING : chosen.published.state();
+  for (const ClusterView& view : views) {
+    if (&view == &chosen || view.tombstone) continue;
+    if (view.value.has_definition()) {
+      if (is_same_record(view.value.definition(), chosen.value.definition()))
+        same_views.push_back(&view);
+    } else if (may_be_same_submission(view.value, chosen.value)) {
+      same_views.push_back(&view);
+      if (view.cluster->overrides(*chosen.cluster)) published_state = view.published.state();
+    }
+  }
+  merge_outcome(published_state, wall_time_ms, run);
+  for (const ClusterView* view : same_views) {
+    if (summary.is_data_set()) {
+      merge_data_set(view->value.definition().data_set(),
+                     *run.value.mutable_definition()->mutable_data_set());
+    } else {
+      merge_control(view->value.summary(), run);
+    }
+  }
+}
+
+RecordContent get_content(const pb::DirectoryInventory::Record& record) {
+  RecordContent content{record.stored().decided(), {}, !record.stored().is_unverified()};
+  for (const pb::SavedSlice& slice : record.slices())
+    content.slices[slice.certificate().slice_index()] = slice;
+  return content;
+}
+
+// Replaces each unverified record by the result of its election, which `elected_records` owns.
+RunEvidence elect_records(const RunEvidence& evidence,
+                          std::deque<pb::DirectoryInventory::Record>& elected_records) {
+  std::vector<const pb::DirectoryInventory::Record*> records;
+  for (const auto& [rank, cluster_evidence] : evidence)
+    records.insert(records.end(), cluster_evidence.records.begin(), cluster_evidence.records.end());
+  RunEvidence result = evidence;
+  for (auto& [rank, cluster_evidence] : result) {
+    for (const auto*& record : cluster_evidence.records) {
+      if (!record->stored().is_unverified()) continue;
+      std::vector<RecordContent> others;
+      for (const auto* other : records) {
+        if (other != record) others.push_back(get_content(*other));
+      }
+      RecordContent content = get_content(*record);
+      elect_record(content, others);
+      pb::DirectoryInventory::Record& elected = elected_records.emplace_back(*record);
+      *elected.mutable_stored()->mutable_decided() = content.value;
+      for (pb::SavedSlice& slice : *elected.mutable_slices())
+        slice = content.slices.at(slice.certificate().slice_index());
+      record = &elected;
+    }
+  }
+  return result;
+}
+
+RecoveredRun merge_clusters(const RunEvidence& evidence, int64_t wall_time_ms) {
+  std::vector<ClusterView> views;
+  uint64_t version = 0;
+  for (const auto& [rank, cluster_evidence] : evidence) {
+    const ClusterView& view = views.emplace_back(merge_cluster_view(cluster_evidence));
+    version = std::max({version, view.value.summary().version(), view.published.version()});
+  }
+  const Views deletions = list_deletions(views);
+  const auto is_deleted = [&](const ClusterView& view) {
+    return std::ranges::any_of(
+        deletions, [&](const ClusterView* deletion) { return is_deleted_by(view, *deletion); });
+  };
+  Views kept_views;
+  for (const ClusterView& view : views) {
+    if (view.value.has_definition() && !is_deleted(view)) kept_views.push_back(&view);
+  }
+
+  RecoveredRun run;
+  if (!kept_views.empty()) {
+    merge_kept_views(evidence, views, kept_views, wall_time_ms, run);
+  } else if (!deletions.empty()) {
+    *run.value.mutable_summary() = *deletions.front()->tombstone;
+    run.source_rank = deletions.front()->cluster->rank;
+    run.has_dropped_record = std::ranges::any_of(views, [](const ClusterView& view) {
+      return view.value.has_definition() && !view.tombstone;
+    });
+  } else {
+    run.value = views.front().value;
+    run.source_rank = views.front().cluster->rank;
+  }
+  run.value.mutable_summary()->set_version(version + 1);
+  for (const ClusterView& view : views) {
+    if (kept_views.empty() ? view.value.has_definition() : view.cluster->rank != run.source_rank)
+      run.other_versions.push_back(
+          {view.cluster->rank, view.value, view.tombstone || is_deleted(view)});
+  }
   return run;
 }
 
 }  // namespace
 
+bool is_same_record(const pb::RunDefinition& first, const pb::RunDefinition& second) {
+  if (first.has_data_set() || second.has_data_set()) {
+    const pb::DataSet& data_set = first.data_set();
+    const pb::DataSet& other = second.data_set();
+    return data_set.access_token().secret_digest() == other.access_token().secret_digest() &&
+           (!data_set.has_content() || !other.has_content() ||
+            data_set.content().SerializeAsString() == other.content().SerializeAsString());
+  }
+  if (!is_provisional(first) && !is_provisional(second))
+    return compute_job_hash(first) == compute_job_hash(second);
+  return first.submitted_at_ms() == second.submitted_at_ms() ||
+         first.job().SerializeAsString() == second.job().SerializeAsString();
+}
+
 RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms) {
   std::deque<pb::DirectoryInventory::Record> elected_records;
   const RunEvidence evidence = elect_records(given_evidence, elected_records);
-  RecoveredRun run = merge_replicas(evidence, wall_time_ms);
+  RecoveredRun run = merge_clusters(evidence, wall_time_ms);
   pb::RunSummary& summary = *run.value.mutable_summary();
   // A reopened run, or a repeated delivery, needs states again, which the repair then recomputes.
   int saved_count = 0;

@@ -1,30 +1,49 @@
-// Merges what any disks know of one run, without a quorum.
+// Merges what the disks of all source clusters know of one run, data set or token.
+//
+// The result keeps what any of them would keep, unless a deletion of that very record overrides it.
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
-#include "protocol/recovery.pb.h"
+#include "protocol/recovery/cluster_view.h"
 
 namespace parareal {
 
-// A generation orders clusters: it is larger than those of all the cluster's ancestors.
-struct RunEvidence {
-  std::vector<std::pair<int, const pb::RunSummary*>> generations_and_summaries;
-  std::vector<std::pair<int, const pb::DirectoryInventory::Record*>> generations_and_records;
+using RunEvidence = std::map<int, ClusterEvidence>;  // By the rank of the cluster.
+
+// A source cluster's register of an ID that was not chosen.
+struct OtherVersion {
+  int source_rank = 0;
+  pb::Register value;  // Without a definition if no disk of that cluster has the record.
+  bool is_deleted = false;
 };
 
 struct RecoveredRun {
-  pb::Register value;  // Without a definition if the run is deleted, or its record is lost.
+  pb::Register value;   // Without a definition if the run is deleted, or its record is lost.
+  int source_rank = 0;  // Of the cluster that `value` comes from.
   std::vector<pb::SavedSlice> slices = {};  // In ascending order, possibly with gaps.
+  std::vector<OtherVersion> other_versions = {};
   // It had ended, but its failure or some certificates are lost, so it runs again.
   bool is_reopened = false;
-  bool has_other_job = false;    // A disk has another job under the run's ID.
+  bool has_other_job = false;         // A disk has another job, content or secret under the ID.
+  bool has_merged_control = false;    // It has another cluster's hold or longer retention.
+  bool has_dropped_record = false;    // It is deleted, although a source cluster still had it.
+  bool has_lost_predecessor = false;  // Another job has the ID of the run that it continued.
+  std::string former_name = {};       // Of a data set whose name or ID means something else now.
   int missing_output_count = 0;  // Saved slices whose output or diagnostics have no intact copy.
   int missing_input_count = 0;
+  std::vector<std::string> damaged_data_set_ids = {};  // Those that lack inputs of the run.
 };
+
+using RecoveredRuns = std::map<std::string, RecoveredRun>;  // By ID.
 
 // The result has a higher version than any on the disks, and still has the former holders and
 // copies. `wall_time_ms` becomes the end time of a run that has lost its own.
 RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms);
+
+// Whether both are versions of one run, data set or token, or have equal jobs or contents.
+bool is_same_record(const pb::RunDefinition& first, const pb::RunDefinition& second);
 
 }  // namespace parareal

@@ -18,13 +18,13 @@ class RunMergeTest : public testing::Test {
   }
 
   pb::StoredRecord& add_record(const pb::Register& decided, const std::vector<int>& slice_indexes,
-                               int generation = 0) {
+                               bool is_recovered = false) {
     pb::DirectoryInventory::Record& record = records_.emplace_back();
     for (const int index : slice_indexes) {
       record.add_slices()->mutable_certificate()->set_slice_index(index);
     }
     *record.mutable_stored()->mutable_decided() = decided;
-    evidence_.generations_and_records.emplace_back(generation, &record);
+    get_evidence(is_recovered ? recovered_ : original_).records.push_back(&record);
     return *record.mutable_stored();
   }
 
@@ -37,7 +37,7 @@ class RunMergeTest : public testing::Test {
 
   pb::RunSummary& add_summary(const pb::Register& value) {
     pb::RunSummary& summary = summaries_.emplace_back(value.summary());
-    evidence_.generations_and_summaries.emplace_back(0, &summary);
+    get_evidence(original_).summaries.push_back(&summary);
     return summary;
   }
 
@@ -45,6 +45,12 @@ class RunMergeTest : public testing::Test {
   pb::RunState get_merged_state() const { return merge_evidence().value.summary().state(); }
 
  private:
+  ClusterEvidence& get_evidence(const SourceCluster& cluster) {
+    return evidence_.try_emplace(cluster.rank, &cluster).first->second;
+  }
+
+  const SourceCluster recovered_{.id = 3, .ancestor_ids = {1}, .has_members = true, .rank = 0};
+  const SourceCluster original_{.has_members = true, .rank = 1};
   std::deque<pb::DirectoryInventory::Record> records_;
   std::deque<pb::RunSummary> summaries_;
   RunEvidence evidence_;
@@ -88,6 +94,19 @@ TEST_F(RunMergeTest, CancellationInACatalogIsKept) {
   EXPECT_EQ(get_merged_state(), pb::RUN_STATE_CANCELLED);
 }
 
+TEST_F(RunMergeTest, RetentionAndHoldInANewerCatalogAreKept) {
+  pb::Register value = make_register(1);
+  value.mutable_definition()->mutable_job()->set_retention_days(1);
+  add_record(value, {0});
+  pb::RunControl& control = *add_summary(make_register(3)).mutable_control();
+  control.set_version(2);
+  control.set_retention_days(0);
+  control.set_is_held(true);
+  const pb::RunSummary summary = merge_evidence().value.summary();
+  EXPECT_EQ(summary.control().SerializeAsString(), control.SerializeAsString());
+  EXPECT_TRUE(summary.awaits_resume());
+}
+
 TEST_F(RunMergeTest, RecordLostIsNoOutcome) {
   pb::Register lost = make_register(5, pb::RUN_STATE_FAILED);
   lost.mutable_failure()->set_code("record_lost");
@@ -102,7 +121,7 @@ TEST_F(RunMergeTest, DeletionHoldsUnlessALaterClusterHasTheRun) {
   add_summary(make_register(3, pb::RUN_STATE_COMPLETE)).set_is_deleted(true);
   add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
   EXPECT_TRUE(merge_evidence().value.summary().is_deleted());
-  add_record(make_register(3, pb::RUN_STATE_COMPLETE), {0, 1}, /*generation=*/1);
+  add_record(make_register(3, pb::RUN_STATE_COMPLETE), {0, 1}, /*is_recovered=*/true);
   EXPECT_FALSE(merge_evidence().value.summary().is_deleted());
 }
 
@@ -110,7 +129,7 @@ TEST_F(RunMergeTest, CertificatesOfAnotherJobAreLeftOut) {
   pb::Register other = make_register(2, pb::RUN_STATE_COMPLETE);
   other.mutable_definition()->mutable_job()->mutable_problem()->set_step_count(7);
   add_record(other, {0, 1});
-  add_record(make_register(1), {0}, /*generation=*/1);
+  add_record(make_register(1), {0}, /*is_recovered=*/true);
   const RecoveredRun run = merge_evidence();
   EXPECT_EQ(run.slices.size(), 1);
   EXPECT_TRUE(run.has_other_job);

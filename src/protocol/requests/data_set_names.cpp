@@ -11,11 +11,6 @@
 namespace parareal {
 namespace {
 
-// The prefix is invalid UTF-8, so no client's request ID has it.
-std::string compute_data_set_id(const std::string& name, int generation) {
-  return compute_run_id(fmt::format("{}/{}/{}", "\xff", generation, name));
-}
-
 void create_data_set(NodeContext& context, const std::string& data_set_id,
                      const pb::ClientRequest& request, const ResponseHandler& handler) {
   const pb::DataSetRequest::Open& options = request.data_set().open();
@@ -79,6 +74,11 @@ void search_generations(NodeContext& context, const pb::ClientRequest& request, 
 }
 
 }  // namespace
+
+// The prefix is invalid UTF-8, so no client's request ID has it.
+std::string compute_data_set_id(const std::string& name, int generation) {
+  return compute_run_id(fmt::format("{}/{}/{}", "\xff", generation, name));
+}
 
 void route_data_set_request(NodeContext& context, const pb::DataSetRequest& request,
                             const ResponseHandler& handler) {

@@ -9,6 +9,8 @@
 
 namespace parareal {
 
+std::string compute_data_set_id(const std::string& name, int generation);
+
 // Passes `request` to the holders of the data set that it names. An Open request creates that if
 // necessary. `handler` runs once, perhaps before the function returns.
 void route_data_set_request(NodeContext& context, const pb::DataSetRequest& request,

@@ -82,8 +82,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   void handle_run(const pb::DataSetReference& reference, const pb::ClientResponse& response) {
     --pending_count_;
     if (has_error(response, ErrorCode::kNotFound) ||
-        (response.has_run() &&
-         std::ranges::count(response.run().data_set_ids(), data_set_id_) == 0)) {
+        (response.has_run() && !may_need_data_set(response.run(), data_set_id_))) {
       *request_.mutable_data_set()->mutable_delete_data_set()->add_stale_references() = reference;
     }
     context_.runtime.defer([self = shared_from_this()] { self->advance_lookups(); });
@@ -98,6 +97,12 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
 };
 
 }  // namespace
+
+bool may_need_data_set(const pb::RunStatus& run, const std::string& data_set_id) {
+  // Only a status that comes from the run's job has a slice_count.
+  return run.is_unavailable() || run.slice_count() == 0 ||
+         std::ranges::count(run.data_set_ids(), data_set_id) > 0;
+}
 
 void submit_with_references(NodeContext& context, const pb::ClientRequest::Submit& request,
                             const std::function<void(ResponseHandler)>& submit,

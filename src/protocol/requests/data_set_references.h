@@ -21,4 +21,8 @@ void submit_with_references(NodeContext& context, const pb::ClientRequest::Submi
 void delete_data_set(NodeContext& context, const std::string& data_set_id,
                      const pb::DataSet& data_set, ResponseHandler handler);
 
+// False only if the run's job is known and does not name the data set. A recovery can bring back a
+// run whose record is lost.
+bool may_need_data_set(const pb::RunStatus& run, const std::string& data_set_id);
+
 }  // namespace parareal

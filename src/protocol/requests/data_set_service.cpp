@@ -211,8 +211,7 @@ void DataSetService::delete_lost_data_set(const std::string& data_set_id,
   lister_.list_runs({}, [this, data_set_id, handler](pb::ClientResponse list) {
     if (list.error_code() != 0) return handler(std::move(list));
     for (const pb::RunStatus& run : list.runs()) {
-      if (!run.is_unavailable() && std::ranges::count(run.data_set_ids(), data_set_id) == 0)
-        continue;
+      if (!may_need_data_set(run, data_set_id)) continue;
       return handler(make_error_response(
           make_error(ErrorCode::kConflict, "run_id={} may need data_set_id={}; delete it first",
                      run.run_id(), data_set_id)));
