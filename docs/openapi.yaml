@@ -266,6 +266,9 @@ paths:
                 required: [data_sets]
                 properties:
                   data_sets: { type: array, items: { $ref: "#/components/schemas/DataSet" } }
+                  degraded_record_count:
+                    type: integer
+                    description: The records of data sets and tokens that lack holders or are unavailable. Absent if 0.
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: openDataSet
@@ -1421,6 +1424,8 @@ components:
           description: >
             The holders on replaced disks or removed nodes that the record has yet to replace.
             `record_holders` omits them. Absent if 0.
+        missing_holder_count:
+          { type: integer, description: "The holders that the record has yet to add, as after a recovery. Absent if 0." }
         accepted_count: { type: integer, description: The slices saved with all to their left. }
         error_bound:
           type: number
@@ -1436,7 +1441,7 @@ components:
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
-          { type: integer, description: Those of which a blob has fewer than two copies on live nodes. }
+          { type: integer, description: Those of which a blob is on live nodes of fewer than two failure domains. }
         degraded_input_count:
           { type: integer, description: The inputs on live nodes of fewer than two failure domains. Absent if 0. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
@@ -1472,6 +1477,8 @@ components:
           type: string
           description: Opaque. While a plug-in's run awaits its predecessor, it tells the submitted keys from the provisional defaults in `job`.
         input_report: { type: array, items: { type: string }, description: As submitted. }
+        has_other_initial_state:
+          { const: true, description: "Present if a continuation is not known to start from its predecessor's final state." }
         state_description:
           description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.
           type: string

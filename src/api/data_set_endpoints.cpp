@@ -135,31 +135,6 @@ void respond_with_data_set(Service& service, pb::ClientRequest request, bool inc
                     forward_errors<pb::ClientResponse>(respond, handle_answer));
 }
 
-// Adds the state of their copies to the data sets of `list`, from `index` on.
-void respond_with_list(Service& service, const std::shared_ptr<pb::ClientResponse>& list, int index,
-                       const Responder& respond) {
-  while (index < list->runs_size() && !list->runs(index).has_data_set()) ++index;
-  if (index == list->runs_size()) {
-    json data_sets = json::array();
-    for (const pb::RunStatus& record : list->runs()) data_sets.push_back(format_data_set(record));
-    return respond(make_json_response({{"data_sets", std::move(data_sets)}}));
-  }
-  pb::ClientRequest request;
-  request.mutable_data_set()->set_data_set_id(list->runs(index).run_id());
-  request.mutable_data_set()->mutable_get()->set_include_copies(true);
-  send_node_request(service.backend, request, [=, &service](Result<pb::ClientResponse> answer) {
-    const bool is_deleted = !answer && answer.error().code == ErrorCode::kNotFound;
-    if (answer) {
-      *list->mutable_runs(index) = answer->run();
-    } else if (is_deleted) {
-      list->mutable_runs()->DeleteSubrange(index, 1);
-    } else {
-      list->mutable_runs(index)->clear_data_set();
-    }
-    respond_with_list(service, list, is_deleted ? index : index + 1, respond);
-  });
-}
-
 }  // namespace
 
 Result<pb::ClientRequest> address_data_set(const std::string& key) {
@@ -177,18 +152,18 @@ Result<void> list_data_sets(Service& service, const Request& request, const Resp
   JsonReader query(request.query_parameters, "the query");
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
-  pb::ClientRequest node_request;
-  node_request.mutable_list_runs()->set_lists_data_sets(true);
-  const auto handle_list = [&service, respond](pb::ClientResponse list) {
-    if (const Result<void> quorum = check_list_quorum(list); !quorum)
+  const auto handle_survey = [respond](const pb::ClientResponse& survey) {
+    if (const Result<void> quorum = check_list_quorum(survey); !quorum)
       return respond(quorum.error());
-    auto& records = *list.mutable_runs();
-    records.erase(std::remove_if(records.begin(), records.end(), is_token), records.end());
-    respond_with_list(service, std::make_shared<pb::ClientResponse>(std::move(list)), /*index=*/0,
-                      respond);
+    json document{{"data_sets", json::array()}};
+    for (const pb::RunStatus& record : survey.runs()) {
+      if (!is_token(record)) document["data_sets"].push_back(format_data_set(record));
+    }
+    if (const int64_t count = count_degraded_records(survey); count > 0)
+      document["degraded_record_count"] = count;
+    respond(make_json_response(document));
   };
-  send_node_request(service.backend, node_request,
-                    forward_errors<pb::ClientResponse>(respond, handle_list));
+  survey_data_sets(service.backend, forward_errors<pb::ClientResponse>(respond, handle_survey));
   return {};
 }
 

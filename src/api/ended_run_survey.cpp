@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/data_set_survey.h"
 #include "api/node_client.h"
 #include "api/status_json.h"
 
@@ -11,7 +12,7 @@ void RunTotals::add_run(const pb::RunStatus& run) {
   ++run_counts[std::string(format_run_state(run))];
   degraded_slice_count += run.degraded_slice_count();
   degraded_input_count += run.degraded_input_count();
-  degraded_record_count += run.retired_holder_count() > 0;
+  degraded_record_count += is_record_degraded(run);
   stalled_run_count += !run.stall_cause().empty();
   if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
 }
@@ -47,9 +48,9 @@ void EndedRunSurvey::record_page(const std::optional<RunKey>& previous_key,
   }
   for (const pb::RunStatus& run : page.runs()) {
     if (run.is_unavailable() || run.degraded_slice_count() > 0 || run.degraded_input_count() > 0 ||
-        run.retired_holder_count() > 0) {
+        is_record_degraded(run)) {
       findings_[get_key(run)] = {run.state(), run.is_unavailable(), run.degraded_slice_count(),
-                                 run.degraded_input_count(), run.retired_holder_count() > 0};
+                                 run.degraded_input_count(), is_record_degraded(run)};
     }
   }
 }
@@ -60,7 +61,7 @@ RunTotals EndedRunSurvey::compute_totals(const pb::ClientResponse& page) const {
   for (const auto& [key, finding] : findings_) {
     totals.degraded_slice_count += finding.degraded_slice_count;
     totals.degraded_input_count += finding.degraded_input_count;
-    totals.degraded_record_count += finding.has_retired_holder;
+    totals.degraded_record_count += finding.is_record_degraded;
     if (!finding.is_unavailable) continue;
     ++totals.run_counts["unavailable"];
     pb::RunStatus run;

@@ -40,7 +40,7 @@ class EndedRunSurvey {
     bool is_unavailable;
     int degraded_slice_count;
     int degraded_input_count;
-    bool has_retired_holder;
+    bool is_record_degraded;
   };
 
   void record_page(const std::optional<RunKey>& previous_key, const pb::ClientResponse& page);

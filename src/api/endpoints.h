@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "api/data_set_survey.h"
 #include "api/ended_run_survey.h"
 #include "api/job_validator.h"
 #include "api/message.h"
@@ -48,7 +49,6 @@ Endpoint list_data_sets, open_data_set, get_data_set, delete_data_set, store_dat
 Result<pb::ClientRequest> address_data_set(const std::string& key);
 // token_endpoints.cpp
 Endpoint get_identity, list_tokens, issue_token, get_token, revoke_token;
-bool is_token(const pb::RunStatus& record);
 // model_endpoints.cpp
 Endpoint get_registered_model, attach_model;
 // list_endpoint.cpp

@@ -96,13 +96,18 @@ void add_run_metrics(MetricWriter& writer, const RunTotals& totals) {
                     totals.stalled_run_count);
   writer.add_sample("cluster_remaining_slices", "Unsaved slices of active runs.",
                     totals.remaining_slice_count);
-  writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",
+  writer.add_sample("cluster_degraded_slices",
+                    "Saved slices with live copies in fewer than two failure domains.",
                     totals.degraded_slice_count);
   writer.add_sample("cluster_degraded_inputs",
-                    "Inputs with live copies in fewer than two failure domains.",
+                    "Inputs with live copies in fewer than two failure domains, and parts of data "
+                    "sets that lack copies.",
                     totals.degraded_input_count);
-  writer.add_sample("cluster_degraded_records", "Runs whose record has holders on retired disks.",
-                    totals.degraded_record_count);
+  writer.add_sample(
+      "cluster_degraded_records",
+      "Records of runs, data sets and tokens that lack holders or have some on retired "
+      "disks, and unavailable ones of data sets and tokens.",
+      totals.degraded_record_count);
 }
 
 void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast) {
@@ -157,7 +162,16 @@ Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
     service.workload.list_runs(
         options, forward_errors<pb::ClientResponse>(respond, std::bind_front(handle_list, totals)));
   };
-  service.ended_runs.update_totals(forward_errors<RunTotals>(respond, handle_totals));
+  const auto handle_survey = [&service, respond, handle_totals](const pb::ClientResponse& survey) {
+    const auto add_data_sets = [handle_totals, blob_count = count_degraded_blobs(survey),
+                                record_count = count_degraded_records(survey)](RunTotals totals) {
+      totals.degraded_input_count += blob_count;
+      totals.degraded_record_count += record_count;
+      handle_totals(totals);
+    };
+    service.ended_runs.update_totals(forward_errors<RunTotals>(respond, add_data_sets));
+  };
+  survey_data_sets(service.backend, forward_errors<pb::ClientResponse>(respond, handle_survey));
   return {};
 }
 

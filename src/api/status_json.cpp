@@ -141,6 +141,7 @@ json format_run(const pb::RunStatus& run) {
   }
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
   if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();
+  if (run.missing_holder_count() > 0) document["missing_holder_count"] = run.missing_holder_count();
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (!run.cpu_class().empty()) document["cpu_class"] = run.cpu_class();
@@ -208,6 +209,7 @@ json format_job_details(const pb::Job& job) {
     details["given_keys"] = format_hex(job.given_keys().SerializeAsString());
   if (!job.overrides_digest().empty())
     details["overrides_sha256"] = format_hex(job.overrides_digest());
+  if (job.has_other_initial_state()) details["has_other_initial_state"] = true;
   if (!job.input_report().empty()) details["input_report"] = job.input_report();
   return details;
 }

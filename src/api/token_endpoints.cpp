@@ -57,10 +57,6 @@ Result<void> read_token(Service& service, const Request& request,
 
 }  // namespace
 
-bool is_token(const pb::RunStatus& record) {
-  return record.data_set().data_set().has_access_token();
-}
-
 Result<void> get_identity(Service& /*service*/, const Request& request, const Responder& respond) {
   respond(make_json_response(format_principal(request.principal)));
   return {};

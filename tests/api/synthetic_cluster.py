@@ -120,6 +120,7 @@ class SyntheticCluster(ThreadingHTTPServer):
         self.runs = [make_run(index, slice_count, generator) for index in range(run_count)]
         self.is_available = True
         self.ensembles = []
+        self.data_set_list = {"data_sets": []}
         self.reference_count = 1  # Of each draining node.
         self.targets = []  # Of all API requests.
         self.make_surface = make_surface
@@ -153,6 +154,8 @@ class SyntheticCluster(ThreadingHTTPServer):
         segments = url.path.split("/")[2:]
         if segments == ["cluster"]:
             return {"answering_node": "node-0", "nodes": self.nodes}
+        if segments == ["data-sets"]:
+            return self.data_set_list
         if segments == ["ensembles"]:
             return {"ensembles": self.ensembles}
         if segments[0] == "nodes":

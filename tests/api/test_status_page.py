@@ -4,6 +4,7 @@ import math
 import time
 
 import pytest
+from browser import Browser
 from openapi_document import get_response_content, validate_json
 from selenium.webdriver.common.keys import Keys
 from support.harness import wait_until
@@ -269,6 +270,22 @@ def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
     server.nodes, server.runs = healthy_nodes, healthy_runs
     browser.wait_for_text("#health", "Healthy")
     browser.wait_for_text("#detail-message", "Later slices wait")
+
+
+def test_data_sets_and_records_that_await_a_repair_have_warnings(
+    browser: Browser, server: SyntheticCluster
+) -> None:
+    server.nodes, server.runs = server.nodes[8:30], server.runs[:3]
+    server.runs[0]["missing_holder_count"] = 2
+    data_set = {"name": "forcing", "degraded_blob_count": 3, "unavailable_blob_count": 1}
+    server.data_set_list = {"data_sets": [data_set], "degraded_record_count": 2}
+    open_dashboard(browser, server)
+    assert browser.get_texts("#warnings li") == [
+        "The record lacks holders (1 run): basin-0",
+        "Parts await further copies (1 data set): forcing",
+        "Parts are on no live node (1 data set): forcing",
+        "Holders are missing (2 records of data sets or tokens)",
+    ]
 
 
 def test_node_is_found_by_typing_or_by_its_square(browser, server):

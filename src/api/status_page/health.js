@@ -53,7 +53,7 @@ function getVerdict(pollers, warningCount) {
 }
 
 export function renderHealth(clusterPoller, runPoller, nodes, runs) {
-  const warnings = listWarnings(nodes, runs);
+  const warnings = listWarnings(nodes, runs, runPoller.value?.dataSetList);
   const items = warnings.map((content) => createElement("li", {}, ...content));
   updateChildren(getElement("warnings"), items);
   const staleness = describeStaleness(clusterPoller, runPoller);

@@ -42,13 +42,14 @@ async function listRuns() {
   return { runs, listedAtMs, stateCounts };
 }
 
-// Returns {runs, ensembles, listedAtMs}, and `stateCounts` of all runs if `runs` is only a part.
-// `previous` is the last such result, or null.
+// Returns {runs, ensembles, dataSetList, listedAtMs}, and `stateCounts` of all runs if `runs` is only
+// a part. `previous` is the last such result, or null.
 export async function loadRunList(previous) {
   const ageMs = previous ? Date.now() - previous.listedAtMs : Infinity;
   if (previous?.stateCounts && ageMs < PARTIAL_LISTING_INTERVAL_MS) return previous;
   const isRecent = !previous?.stateCounts && ageMs < getFullListingIntervalMs(previous?.runs ?? []);
-  const list = (isRecent && await refreshActiveRuns(previous)) || await listRuns();
+  const list = (isRecent && await refreshActiveRuns(previous)) ||
+    { ...await listRuns(), dataSetList: await fetchJson("v1/data-sets") };
   const hasEnsembles = list.stateCounts || list.runs.some((run) => run.ensemble);
   return { ...list, ensembles: hasEnsembles ? (await fetchJson("v1/ensembles")).ensembles : [] };
 }

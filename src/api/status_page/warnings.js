@@ -9,7 +9,7 @@ import { acceptsWork, isDiskFull, isStorageNode } from "./node_conditions.js";
 // this long, and this many times as long as its mean slice.
 const MIN_OVERDUE_DURATION_MS = 8 * 60_000;
 const OVERDUE_FACTOR = 8;
-const MAX_LABEL_COUNTS = { node: 16, run: 5 };
+const MAX_LABEL_COUNTS = { node: 16, run: 5, "data set": 5 };
 const PRIORITIES = ["low", "normal", "urgent"];
 
 const getRank = ({ priority }) => PRIORITIES.indexOf(priority ?? "normal");
@@ -82,11 +82,25 @@ function listRunWarnings(runs) {
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
     (run) => run.degraded_input_count > 0 && "Inputs have fewer than two copies",
     (run) => run.retired_holder_count > 0 && "The record has holders on retired disks",
+    (run) => run.missing_holder_count > 0 && "The record lacks holders",
   ].flatMap((getCause) =>
     groupByCause(runs, "run", getCause, (run) => createRunLink(run.run_id, getRunLabel(run))));
 }
 
+// `list` is the answer of /v1/data-sets.
+function listDataSetWarnings({ data_sets: dataSets = [], degraded_record_count: recordCount } = {}) {
+  const warnings = [
+    (dataSet) => dataSet.degraded_blob_count > 0 && "Parts await further copies",
+    (dataSet) => dataSet.unavailable_blob_count > 0 && "Parts are on no live node",
+  ].flatMap((getCause) => groupByCause(dataSets, "data set", getCause, (dataSet) => dataSet.name));
+  if (recordCount > 0) {
+    warnings.push(
+      [`Holders are missing (${formatQuantity(recordCount, "record")} of data sets or tokens)`]);
+  }
+  return warnings;
+}
+
 // Each warning is an array of strings and elements. Each node has its `condition`.
-export function listWarnings(nodes, runs) {
-  return [...listNodeWarnings(nodes), ...listRunWarnings(runs)];
+export function listWarnings(nodes, runs, dataSetList) {
+  return [...listNodeWarnings(nodes), ...listRunWarnings(runs), ...listDataSetWarnings(dataSetList)];
 }

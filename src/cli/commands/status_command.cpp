@@ -123,7 +123,8 @@ std::string format_status(const json& status) {
                         status.at("accepted_count").get<int>() - count);
   }
   if (const int count = status.at("degraded_slice_count"); count > 0) {
-    text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
+    text += fmt::format(
+        "\n{} slices have fewer than two copies on live nodes of different failure domains", count);
   }
   if (const int count = status.value("degraded_input_count", 0); count > 0) {
     text += fmt::format(
@@ -132,6 +133,8 @@ std::string format_status(const json& status) {
   if (const int count = status.value("retired_holder_count", 0); count > 0) {
     text += fmt::format("\n{} holders of the run's record are on retired disks", count);
   }
+  if (const int count = status.value("missing_holder_count", 0); count > 0)
+    text += fmt::format("\nthe run's record lacks {} holders", count);
   if (!status.value("activity", json()).empty())
     text += "\n" +
             format_activity(status["activity"], status.at("scheme").at("method") == "single-sweep");

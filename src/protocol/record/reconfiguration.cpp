@@ -67,6 +67,12 @@ Members list_surviving_holders(const pb::RunSummary& summary, const Membership& 
   return members;
 }
 
+// The register can arrive before a holder's roster entry.
+bool has_unknown_holder(const pb::RunSummary& summary, const Membership& membership) {
+  return std::ranges::any_of(summary.holders(),
+                             [&](const auto& holder) { return !membership.find(holder.name()); });
+}
+
 // A smaller group survives fewer losses, so holders leave without a replacement only if they must.
 Members choose_target_group(const pb::Register& value, const Membership& membership,
                             bool avoids_full_disks) {
@@ -80,7 +86,10 @@ Members choose_target_group(const pb::Register& value, const Membership& members
       }
     }
   };
-  const Members usable_group = choose_group(candidates, kRecordLimits);
+  Members usable_group = choose_group(candidates, kRecordLimits);
+  // Without a second failure domain, a second disk is still safer than one.
+  if (summary.holders_size() == 1 && usable_group.size() == 1 && candidates.size() > 1)
+    usable_group.push_back(candidates[1]);
   // A dead holder may return. Without it, its domain could not balance the live holders of others.
   append_holders([](const pb::Member& member) { return member.mode() == pb::NODE_MODE_ACTIVE; });
   if (count_domains(candidates) < kMinDomainCount) {
@@ -126,15 +135,26 @@ bool is_full_for_inputs(const pb::Member& member, const pb::Job& job) {
   });
 }
 
+int count_missing_holders(const pb::RunSummary& summary, const Membership& membership) {
+  if (has_unknown_holder(summary, membership)) return 0;
+  pb::Register value;
+  *value.mutable_summary()->mutable_holders() = summary.holders();
+  value.mutable_summary()->set_run_id(summary.run_id());
+  const Members group = choose_target_group(value, membership, /*avoids_full_disks=*/false);
+  Members holders;
+  for (const pb::NodeReference& holder : summary.holders())
+    holders.push_back(membership.find(holder.name()));
+  const size_t target_domain_count = std::max(count_domains(group), kMinDomainCount);
+  return std::max(
+      {0, static_cast<int>(group.size()) - summary.holders_size(),
+       static_cast<int>(target_domain_count) - static_cast<int>(count_domains(holders))});
+}
+
 bool reconfigure_replicas(pb::Register& value, const Membership& membership,
                           bool avoids_full_disks) {
   pb::RunSummary& summary = *value.mutable_summary();
   auto& holders = *summary.mutable_holders();
-  // The register can arrive before a holder's roster entry.
-  if (std::ranges::any_of(holders,
-                          [&](const auto& holder) { return !membership.find(holder.name()); })) {
-    return false;
-  }
+  if (has_unknown_holder(summary, membership)) return false;
   const Members group = choose_target_group(value, membership, avoids_full_disks);
   Members added_members = group;
   std::vector<int> leaving_indexes;
@@ -163,8 +183,9 @@ bool reconfigure_replicas(pb::Register& value, const Membership& membership,
              !membership.needs_replacement(holder);
     };
     if (std::ranges::any_of(holders, is_in_doubt)) return false;
-    added_members.resize(
-        std::min<int64_t>({std::ssize(added_members), kMaxAddedHolderCount, holders.size() - 1}));
+    // Every majority of the new group contains a present holder; that of two contains both.
+    const int max_added_count = std::clamp(holders.size() - 1, 1, kMaxAddedHolderCount);
+    added_members.resize(std::min<int64_t>(std::ssize(added_members), max_added_count));
     for (const pb::Member* member : added_members) *holders.Add() = make_reference(*member);
   } else {
     holders[leaving_indexes.front()] = make_reference(*added_members.front());

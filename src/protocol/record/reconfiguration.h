@@ -8,6 +8,10 @@ namespace parareal {
 // Whether the member's roster entry shows too little disk space for one of the job's inputs.
 bool is_full_for_inputs(const pb::Member& member, const pb::Job& job);
 
+// How many holders the record lacks for the size and the failure domains of the group towards which
+// reconfigure_replicas moves it, and for two domains in any case. Retired holders count as present.
+int count_missing_holders(const pb::RunSummary& summary, const Membership& membership);
+
 // Takes one step towards the largest balanced group of usable nodes: replaces one holder, removes
 // one, or adds up to two. Returns whether it changed `value`.
 //

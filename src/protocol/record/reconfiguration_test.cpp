@@ -80,6 +80,17 @@ TEST(ReconfigurationTest, SmallRecordGrowsToTheFullGroup) {
   }
 }
 
+TEST(ReconfigurationTest, SingleHolderGetsOthers) {
+  for (const auto& [domain_count, expected_count] : {std::pair(1, 2), {2, 4}, {4, 4}}) {
+    const TestCluster test(4, domain_count);
+    pb::Register value = make_register(test, 1);
+    EXPECT_EQ(count_missing_holders(value.summary(), test.context.membership), expected_count - 1);
+    EXPECT_EQ(reconfigure_fully(value, test.context.membership), expected_count - 1);
+    EXPECT_EQ(value.summary().holders_size(), expected_count);
+    EXPECT_EQ(count_missing_holders(value.summary(), test.context.membership), domain_count == 1);
+  }
+}
+
 TEST(ReconfigurationTest, DeadThirdDomainStays) {
   for (const int node_count : {3, 30}) {
     TestCluster test(node_count, 3);

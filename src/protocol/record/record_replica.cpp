@@ -391,6 +391,8 @@ void RecordReplica::advance_decision() {
           state_.get_saved_count(), state_.get_slices().size());
     value.mutable_summary()->set_version(value.summary().version() + 1);
     update_index_entry(value);
+    if (value.summary().is_deleted())
+      value.mutable_summary()->set_deleted_submitted_at_ms(value.definition().submitted_at_ms());
     highest_round_ = std::max(highest_round_, state_.get_acceptor().promised().round());
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,
                      guard_.wrap(handle_outcome));
@@ -514,6 +516,8 @@ bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
   // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
   const int responsive_count = sync_.count_responsive_holders(next);
   if (2 * responsive_count > next.holders_size()) return true;
+  // A single holder is no majority of any larger group, and its disk has the only replica.
+  if (state_.get_summary().holders_size() == 1 && responsive_count == 1) return true;
   // The new holder's catch-up then needs every other surviving holder.
   return responsive_count + 1 >= count_surviving_holders(context_.membership, next) &&
          std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/membership/storage_view.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/data_set_record.h"
 #include "protocol/record/job_identity.h"
@@ -136,11 +137,13 @@ void RecordService::unload_replicas() {
                                replica.get());
   }
   std::ranges::stable_sort(idle_replicas, {}, [](const auto& entry) { return entry.first; });
+  const bool needs_recheck = excess_size > 0 && has_pending_suspicion(context_.membership);
   for (const auto& [use_time, replica] : idle_replicas) {
     if (excess_size <= 0) return;
     excess_size -= get_size(*replica);
     const std::string run_id = replica->get_state().get_run_id();
     unloaded_.add_replica(*replica);
+    if (needs_recheck) recheck_run_ids_.insert(run_id);
     use_times_.erase(run_id);
     replicas_.erase(run_id);
   }
@@ -230,6 +233,8 @@ void RecordService::handle_tick() {
     enqueue_unloaded_records();
   }
   if (has_view_changed) {
+    for (const std::string& run_id : std::exchange(recheck_run_ids_, {}))
+      maintenance_.enqueue(run_id);
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
     for (const auto& [run_id, replica] : replicas_) {
       if (context_.catalog.is_dormant(run_id)) maintenance_.enqueue(run_id);
@@ -576,8 +581,13 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   if (state.get_summary().is_deleted()) {
     return make_deleted_run_response(state.get_summary());
   }
-  if (request.has_data_set())
-    return answer_data_set_request(state.get_register(), request.data_set(), context_.catalog);
+  if (request.has_data_set()) {
+    pb::ClientResponse response =
+        answer_data_set_request(state.get_register(), request.data_set(), context_.catalog);
+    if (response.has_run())
+      describe_holders(context_.membership, state.get_summary(), *response.mutable_run());
+    return response;
+  }
   if (request.has_submit() && !is_same_job(request.submit(), state.get_job())) {
     return make_error_response(make_error(
         ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job{}",

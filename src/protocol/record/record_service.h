@@ -82,6 +82,8 @@ class RecordService {
   std::set<std::string> unpublished_run_ids_;  // Of the replicas that are not in the catalog.
   // The runs whose registers this node lacked during its catch-up. An old disk may have lost them.
   std::set<std::string> recovered_run_ids_;
+  // The records that were unloaded during has_pending_suspicion, until the view changes.
+  std::set<std::string> recheck_run_ids_;
   Instant active_runs_checked_at_ = kDistantPast;
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
   UnloadedRecords unloaded_{context_, std::bind_front(&RecordService::handle_loaded_record, this)};

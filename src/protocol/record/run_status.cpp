@@ -12,6 +12,7 @@
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
+#include "protocol/record/reconfiguration.h"
 #include "protocol/slices/slice_replicator.h"
 #include "scheme/certificate/disproof.h"
 #include "scheme/certificate/inherited_error.h"
@@ -36,9 +37,7 @@ void order_copies(const Membership& membership, Copies& copies) {
                         [&](const auto& copy) { return membership.is_alive(copy); });
   const auto first_unconfirmed = std::stable_partition(
       copies.begin(), copies.end(), std::bind_front(is_confirmed_copy, std::cref(membership)));
-  if (std::cmp_greater_equal(first_unconfirmed - copies.begin(), kRequiredCopyCount)) {
-    copies.erase(first_unconfirmed, copies.end());
-  }
+  if (has_confirmed_copies(membership, copies)) copies.erase(first_unconfirmed, copies.end());
 }
 
 // Empty if the run is not stalled.
@@ -120,15 +119,6 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   }
 }
 
-// A replaced disk's node keeps its name, but has no copy of the record until it is a holder again.
-void describe_holders(const Membership& membership, const pb::RunSummary& summary,
-                      pb::RunStatus& status) {
-  for (const pb::NodeReference& holder : summary.holders()) {
-    if (!membership.is_retired(holder)) status.add_record_holder_names(holder.name());
-  }
-  status.set_retired_holder_count(summary.holders_size() - status.record_holder_names_size());
-}
-
 void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
   const pb::Job& job = state.get_job();
   status.set_has_unknown_initial_error(!job.predecessor_run_id().empty() &&
@@ -156,6 +146,16 @@ void add_disproving_failure(const pb::Job& job, pb::RunStatus& status) {
 }
 
 }  // namespace
+
+// A replaced disk's node keeps its name, but has no copy of the record until it is a holder again.
+void describe_holders(const Membership& membership, const pb::RunSummary& summary,
+                      pb::RunStatus& status) {
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (!membership.is_retired(holder)) status.add_record_holder_names(holder.name());
+  }
+  status.set_retired_holder_count(summary.holders_size() - status.record_holder_names_size());
+  status.set_missing_holder_count(count_missing_holders(summary, membership));
+}
 
 pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
                               int saved_count, const pb::ClientRequest::GetRun& request) {

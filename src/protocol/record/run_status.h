@@ -13,4 +13,8 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
 void describe_delivery(const Membership& membership, const pb::Register& value,
                        const pb::DeliveryProgress& report, pb::RunStatus& status);
 
+// Sets the fields about the holders of the record of a run, data set or token.
+void describe_holders(const Membership& membership, const pb::RunSummary& summary,
+                      pb::RunStatus& status);
+
 }  // namespace parareal

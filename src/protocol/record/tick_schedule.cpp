@@ -1,7 +1,6 @@
 #include "protocol/record/tick_schedule.h"
 
-#include "protocol/core/hashing.h"
-#include "protocol/placement/placement.h"
+#include "protocol/membership/storage_view.h"
 
 namespace parareal {
 
@@ -30,18 +29,7 @@ bool TickSchedule::take_view_change() {
 }
 
 bool TickSchedule::take_storage_change() {
-  const Membership& membership = context_.membership;
-  uint64_t hash = membership.get_roster_hash();
-  for (const pb::Member* member : membership.get_roster()) {
-    const pb::NodeReference node = make_reference(*member);
-    hash = compute_hash(
-        fmt::format("{} {} {} {} {} {} {} {} {} {}", node.SerializeAsString(),
-                    member->retired_disk_ids_size(), member->process().boot_id(),
-                    member->mode_version(), member->is_fenced(), member->process().failure_domain(),
-                    member->process().is_disk_full(), membership.is_alive(node),
-                    membership.needs_replacement(node), membership.has_bad_links(node.name())),
-        hash);
-  }
+  const uint64_t hash = hash_storage_view(context_.membership);
   return std::exchange(storage_hash_, hash) != hash;
 }
 

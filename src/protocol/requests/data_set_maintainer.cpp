@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/hashing.h"
+#include "protocol/membership/storage_view.h"
 #include "protocol/record/data_set_record.h"
 #include "protocol/requests/data_set_references.h"
 
@@ -11,19 +12,6 @@ namespace {
 
 constexpr Intervals kRetryDelay{30};
 constexpr double kMillisecondsPerDay = 86'400'000;
-
-// A node's boot ID changes when it restarts or loses a pinned blob.
-uint64_t hash_storage_nodes(const Membership& membership) {
-  uint64_t hash = 0;
-  for (const pb::Member* member : membership.get_roster()) {
-    const std::string& name = member->name();
-    hash = compute_hash(
-        fmt::format("{} {} {} {} {}", name, membership.get_boot_id(name), member->mode_version(),
-                    membership.is_alive(*member), membership.is_eligible(name)),
-        hash);
-  }
-  return hash;
-}
 
 }  // namespace
 
@@ -44,7 +32,7 @@ void DataSetMaintainer::handle_tick() {
   }
   std::erase_if(entries_by_id_,
                 [&](const auto& entry) { return context_.catalog.is_deleted(entry.first); });
-  const uint64_t view_hash = hash_storage_nodes(context_.membership);
+  const uint64_t view_hash = hash_storage_view(context_.membership);
   for (auto& [data_set_id, entry] : entries_by_id_) {
     const pb::Register* value = records_.find_register(data_set_id);
     if (value == nullptr ||

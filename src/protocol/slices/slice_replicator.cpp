@@ -92,11 +92,18 @@ std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole ro
   return fmt::format("{}/{}/{}", run_id, slice_index, role != BlobRole::kStartState);
 }
 
+bool has_confirmed_copies(const Membership& membership, const Copies& copies) {
+  std::set<std::string_view> domains;
+  for (const pb::NodeReference& copy : copies) {
+    if (is_confirmed_copy(membership, copy))
+      domains.insert(membership.get_failure_domain(copy.name()));
+  }
+  return domains.size() >= kRequiredCopyCount;
+}
+
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
-  const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
   return std::ranges::any_of(list_blob_roles(slice), [&](BlobRole role) {
-    return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
-                         kRequiredCopyCount);
+    return !has_confirmed_copies(membership, get_copies(slice, role));
   });
 }
 

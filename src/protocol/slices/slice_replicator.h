@@ -23,7 +23,9 @@ RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& s
                            BlobRole role);
 // Whether the copy's node is alive, and has verified it since its last restart or loss of a blob.
 bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& copy);
-// Whether a blob of the slice has fewer than two such copies.
+// Whether such copies are in two failure domains.
+bool has_confirmed_copies(const Membership& membership, const Copies& copies);
+// Whether a blob of the slice lacks has_confirmed_copies.
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice);
 // The key by which the nodes are ranked for a blob.
 std::string get_copy_key(const std::string& run_id, int slice_index, BlobRole role);

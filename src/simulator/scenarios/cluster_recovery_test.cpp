@@ -65,5 +65,24 @@ TEST(ClusterRecoveryTest, RunCompletesOnAMinorityOfItsHolders) {
   }
 }
 
+TEST(ClusterRecoveryTest, RecordOfOneDiskSurvivesItsLossAfterTheOtherNodesHaveJoined) {
+  Scenario scenario({.node_count = 3, .has_input = true});
+  recover_first_nodes(scenario, 1);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(scenario.get_status().missing_holder_count(), 1);
+  const ClusterId cluster_id = scenario.get_node(0).get_config().cluster_id;
+  for (const int index : {1, 2}) {
+    scenario.get_node(index).get_disk().restore_image({});
+    scenario.get_node(index).set_cluster_id(cluster_id);
+    scenario.get_node(index).start();
+  }
+  EXPECT_EQ(scenario.wait_until_complete().missing_holder_count(), 0);
+  scenario.get_node(0).crash(CrashKind::kPowerLoss);
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(scenario.get_status().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_status().degraded_input_count(), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -268,6 +268,45 @@ TEST(RecordMaintenanceTest, EarlierReplyOfANodeThatStartedWithAFastClockExpiresN
   expect_complete_records(scenario, run_ids);
 }
 
+TEST(RecordMaintenanceTest, PauseOfAllNodesDoesNotCountTowardsTheRetention) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  submit_runs(scenario, 9, /*retention_days=*/3.0 / (24 * 60));
+  scenario.get_loop().run_for(1min);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) node.pause();
+  scenario.get_loop().run_for(10min);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) node.resume();
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 27);
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
+}
+
+TEST(RecordMaintenanceTest, UnloadedRecordsGetANewDiskThatWasSuspectedDuringTheRepair) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  const std::vector<std::string> run_ids = submit_runs(scenario);
+  scenario.get_loop().run_for(1min);
+  // No record changes until the new disk is suspected.
+  bool is_suspected = false;
+  scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
+    return is_suspected || !parse_envelope(message).has_record_sync();
+  });
+  restart_with_image(scenario.get_node(2), {});
+  scenario.get_loop().run_for(5s);
+  scenario.get_node(2).pause();
+  while (!is_suspected) {
+    scenario.get_loop().run_for(50ms);
+    is_suspected = load_messages<pb::Member>(scenario.get_node(0).get_disk().get_stored_state(),
+                                             kMemberKeyPrefix + scenario.get_node(2).get_name())
+                       .front()
+                       .process()
+                       .is_suspected();
+  }
+  scenario.get_loop().run_for(2200ms);
+  scenario.get_node(2).resume();
+  scenario.get_loop().run_for(1min);
+  expect_complete_records(scenario, run_ids);
+}
+
 TEST(RecordMaintenanceTest, ClockThatIsSetBackPostponesNoExpiry) {
   Scenario scenario({.node_count = 3, .problem = kOneSlice});
   submit_runs(scenario, 9, /*retention_days=*/2.0 / (24 * 60));
