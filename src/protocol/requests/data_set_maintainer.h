@@ -36,7 +36,7 @@ class DataSetMaintainer {
 
   NodeContext& context_;
   const RecordService& records_;
-  PartCopier copier_{context_};
+  PartCopier copier_{context_, /*awaits_slow_copies=*/true};
   std::map<std::string, Entry> entries_by_id_;
   Instant scanned_at_ = kDistantPast;
   bool is_working_ = false;

@@ -103,6 +103,7 @@ class PartCopier::Batch : public std::enable_shared_from_this<Batch> {
     request.mutable_source_names()->Assign(part.source_names.begin(), part.source_names.end());
     // The recipient then also asks a source that lacked the blob before its upload.
     request.set_submission_id(submission_id_);
+    request.set_accepts_progress(copier_.awaits_slow_copies_);
     return message;
   }
 
@@ -112,7 +113,7 @@ class PartCopier::Batch : public std::enable_shared_from_this<Batch> {
     calls.pending_names.erase(name);
     if (reply && reply->copy_result().is_stored() && !reply->copy_result().is_sender_draining()) {
       part.confirmed_names.push_back(name);
-    } else {
+    } else if (!reply || !reply->copy_result().is_in_progress()) {
       calls.failed_names.insert(name);
       part.lacks_space |= reply && reply->copy_result().lacks_space();
       part.has_timed_out |= reply == nullptr;

@@ -37,7 +37,10 @@ class PartCopier {
  public:
   using Handler = std::function<void(const std::vector<PartCopy>&)>;
 
-  explicit PartCopier(NodeContext& context) : context_(context), requests_(context) {}
+  // With `awaits_slow_copies`, a request is repeated for as long as its transfer makes progress.
+  // Otherwise it times out, and the caller must repeat it before the unpinned blob expires.
+  explicit PartCopier(NodeContext& context, bool awaits_slow_copies = false)
+      : context_(context), awaits_slow_copies_(awaits_slow_copies), requests_(context) {}
 
   // Asks choose_copy_nodes, and for each one that fails the next. `handler` runs once, perhaps
   // before the function returns.
@@ -48,6 +51,7 @@ class PartCopier {
   class Batch;
 
   NodeContext& context_;
+  const bool awaits_slow_copies_;
   CopyRequestQueue requests_;
 };
 

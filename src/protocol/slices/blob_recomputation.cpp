@@ -98,6 +98,7 @@ void BlobRecomputation::call_solver(const std::string& name, const pb::CopyReque
   pb::Envelope message = make_envelope(run_->get_id());
   pb::CopyRequest& solve_request = *message.mutable_copy_request() = request;
   solve_request.set_may_replay(false);
+  solve_request.set_accepts_progress(false);
   solve_request.set_must_solve(true);
   solve_request.set_is_awaited(!is_repair);
   solvers_by_name_.at(name) = SolverState::kCalled;

@@ -23,6 +23,10 @@ void CopyQueue::add_request(const pb::Envelope& message) {
   auto transfer = std::ranges::find(transfers_, request.digest(), &Transfer::digest);
   if (transfer == transfers_.end())
     transfer = transfers_.insert(transfer, {request.digest(), request.size_bytes()});
+  transfer->is_recomputation =
+      request.may_replay() && std::ranges::none_of(request.source_names(), [&](const auto& name) {
+        return context_.membership.is_alive(name);
+      });
   transfer->requested_at = context_.runtime.get_time();
   transfer->requests.push_back({message, transfer->requested_at});
   serve_call_.request();
@@ -37,7 +41,8 @@ void CopyQueue::serve_requests() {
     if (runtime.has_elapsed(transfer.requested_at, kSuspicionTimeout)) return true;
     const bool is_present = blobs_.contains(transfer.digest);
     const int max_count = active_bytes < kMaxActiveBytes ? kMaxActiveCount : kMinActiveCount;
-    if (!transfer.started_at && (is_present || active_count < max_count)) {
+    if (!transfer.started_at &&
+        (is_present || transfer.is_recomputation || active_count < max_count)) {
       transfer.started_at = runtime.get_time();
     }
     if (transfer.started_at && runtime.get_environment().is_receiving_blob(transfer.digest))
@@ -51,8 +56,8 @@ void CopyQueue::serve_requests() {
         !is_complete &&
         !(transfer.started_at && runtime.has_elapsed(*transfer.started_at, kCopyTransferTimeout));
     if (transfer.started_at && is_pending && !is_present) {
-      active_bytes += transfer.size_bytes;
-      ++active_count;
+      active_bytes += transfer.is_recomputation ? 0 : transfer.size_bytes;
+      active_count += !transfer.is_recomputation;
       blobs_.watch(transfer.digest, serve_call_);
     }
     std::erase_if(transfer.requests, [&](Request& request) {

@@ -35,6 +35,7 @@ class CopyQueue {
   struct Transfer {
     Digest digest;
     int64_t size_bytes;
+    bool is_recomputation = false;        // It awaits a solve, and does not count as active.
     Instant requested_at{};               // Last.
     std::optional<Instant> started_at{};  // Or the time of its last progress.
     std::vector<Request> requests{};      // Those without a reply.

@@ -161,6 +161,20 @@ TEST(DataSetTest, PartsKeepOneCopyInEachFailureDomainAndNoneOnComputeNodes) {
   EXPECT_TRUE(data_set.list_copy_domains(kPartCount).empty());
 }
 
+TEST(DataSetTest, PartsAreRepairedOverALinkOnWhichEachTransferOutlastsACall) {
+  Scenario scenario({.node_count = 3});
+  DataSetClient data_set(scenario.get_cluster());
+  data_set.import_parts();
+  scenario.get_cluster().get_network().set_conditions({.blob_byte_duration_s = 12.0 / 1000});
+  SimulatedNode& node = scenario.get_node(2);
+  node.crash(CrashKind::kProcess);
+  node.get_disk().restore_image({});
+  node.start();
+  scenario.get_loop().run_for(10min);
+  for (int index = 0; index < kPartCount; ++index)
+    EXPECT_EQ(data_set.list_copy_domains(index).size(), 3) << index;
+}
+
 TEST(DataSetTest, ImportIsRefusedWithoutSpaceInTwoFailureDomains) {
   Scenario scenario({.node_count = 3});
   DataSetClient data_set(scenario.get_cluster());
