@@ -8,6 +8,7 @@
 
 **Fix.** Each cluster's disks give one view. A tombstone deletes another cluster's run only if its cluster overrides that one, as the members' does a merged one, and if it names the same submission. The report lists
 those runs. Among the views of one job, a started one wins over a provisional one, and a complete one over one that has not ended.
+If all members' directories have `needs_recovery`, they count as a cluster of their own, so a restore and merge in one step equals the two steps.
 
 **Rejected.** Keeping every run that any disk has. The stale disks of an ancestor would undo all later deletions.
 

@@ -17,7 +17,7 @@ from support.data_sets import (
     write_forcing,
 )
 from support.harness import Client, Cluster
-from support.scenarios import HEARTBEAT_OPTIONS
+from support.scenarios import HEARTBEAT_OPTIONS, complete_on_node
 
 NODE_COUNT = 2
 
@@ -29,7 +29,7 @@ def make_backup(cluster: Cluster) -> list[Path]:
     return directories
 
 
-def restore_backup(cluster: Cluster, backup_directories: list[Path]) -> list[Path]:
+def replace_directories(cluster: Cluster, backup_directories: list[Path]) -> list[Path]:
     """Returns the replaced data directories."""
     cluster.stop_nodes()
     replaced_directories = []
@@ -38,6 +38,12 @@ def restore_backup(cluster: Cluster, backup_directories: list[Path]) -> list[Pat
         replaced_directories.append(data_directory.rename(data_directory.with_name("replaced")))
         cluster.exit_stack.callback(shutil.rmtree, replaced_directories[-1])
         shutil.copytree(backup_directory, data_directory)
+        (data_directory / "needs_recovery").touch()
+    return replaced_directories
+
+
+def restore_backup(cluster: Cluster, backup_directories: list[Path]) -> list[Path]:
+    replaced_directories = replace_directories(cluster, backup_directories)
     cluster.recover()
     cluster.start_nodes()
     return replaced_directories
@@ -65,6 +71,18 @@ def test_data_sets_of_one_name_are_both_kept(start_cluster: StartCluster, tmp_pa
     assert run_ids_by_name == {"forcing": [later_id], renamed["name"]: [earlier_id]}
     for run_id in (earlier_id, later_id):
         assert cluster.read_json("verify", run_id, "--serial")["verified"]
+
+
+def test_restore_and_merge_in_one_step_undo_a_deletion(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
+    deleted_id = complete_on_node(cluster, 0)
+    backup_directories = make_backup(cluster)
+    cluster.run("delete", deleted_id)
+    later_id = complete_on_node(cluster, 0, request_id="later")
+    report = cluster.recover("--merge", *replace_directories(cluster, backup_directories))
+    assert {run["run_id"] for run in report["runs"]} == {deleted_id, later_id}
+    cluster.start_nodes()
+    cluster.run("verify", deleted_id, "--serial")
 
 
 def test_revocation_is_kept_and_no_chain_joins_another_job(

@@ -103,6 +103,7 @@ Result<pb::DirectoryInventory> scan_data_directory(const fs::path& directory) {
   pb::DirectoryInventory inventory = make_directory_inventory(state);
   inventory.set_path(fs::absolute(directory).lexically_normal());
   inventory.set_damaged_blob_count(static_cast<int64_t>(damaged_count));
+  inventory.set_is_backup(fs::exists(directory / kRecoveryMarkerFileName));
   inventory.set_has_damaged_metadata(snapshot->is_damaged);
   if (const auto ids = list_stored_cluster_ids(directory, state); !ids.empty()) {
     inventory.mutable_cluster()->set_id(ids.front());

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <tuple>
+#include <utility>
 
 namespace parareal {
 
@@ -19,27 +20,34 @@ bool has_cluster_data(const pb::DirectoryInventory& directory) {
 std::vector<SourceCluster> list_source_clusters(
     const std::vector<const pb::NodeInventory*>& inventories) {
   // A damaged directory may have its cluster's ID without the ancestors.
-  std::map<ClusterId, SourceCluster> clusters_by_id;
+  std::map<ClusterId, std::set<ClusterId>> ancestor_ids_by_id;
+  bool is_restore = true;
   for (const pb::NodeInventory* inventory : inventories) {
+    const pb::DirectoryInventory& own = inventory->directories(0);
+    is_restore &= own.is_backup() || !has_cluster_data(own);
     for (const pb::DirectoryInventory& directory : inventory->directories()) {
-      const pb::ClusterIdentity& identity = directory.cluster();
-      if (identity.ancestor_ids().empty()) continue;
-      clusters_by_id[identity.id()] = {
-          identity.id(), {identity.ancestor_ids().begin(), identity.ancestor_ids().end()}};
+      for (const ClusterId ancestor_id : directory.cluster().ancestor_ids())
+        ancestor_ids_by_id[directory.cluster().id()].insert(ancestor_id);
     }
   }
+  // A restored cluster differs from its merged original even before it has an ID of its own.
+  std::map<std::pair<ClusterId, bool>, SourceCluster> clusters_by_key;
   for (const pb::NodeInventory* inventory : inventories) {
     for (const pb::DirectoryInventory& directory : inventory->directories()) {
-      const ClusterId id = directory.cluster().id();
-      SourceCluster& cluster = clusters_by_id[clusters_by_id.contains(id) ? id : 0];
-      cluster.directories.push_back(&directory);
-      cluster.has_members |=
+      const bool is_member =
           &directory == &inventory->directories(0) && has_cluster_data(directory);
+      const auto ancestor_ids = ancestor_ids_by_id.find(directory.cluster().id());
+      const ClusterId id = ancestor_ids == ancestor_ids_by_id.end() ? 0 : ancestor_ids->first;
+      SourceCluster& cluster = clusters_by_key[{id, is_restore && is_member}];
+      cluster.id = id;
+      if (id != 0) cluster.ancestor_ids = ancestor_ids->second;
+      cluster.has_members |= is_member;
+      cluster.directories.push_back(&directory);
     }
   }
   std::vector<SourceCluster> clusters;
-  clusters.reserve(clusters_by_id.size());
-  for (auto& [id, cluster] : clusters_by_id) clusters.push_back(std::move(cluster));
+  clusters.reserve(clusters_by_key.size());
+  for (auto& [key, cluster] : clusters_by_key) clusters.push_back(std::move(cluster));
   std::ranges::sort(clusters, std::greater(), [](const SourceCluster& cluster) {
     return std::tuple(cluster.has_members, cluster.ancestor_ids.size(), cluster.id);
   });
