@@ -4,6 +4,7 @@
 #include <string>
 
 #include "api/endpoints.h"
+#include "api/fleet_demand.h"
 #include "api/status_json.h"
 #include "common/version.h"
 
@@ -151,8 +152,10 @@ Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
     MetricWriter writer;
     add_run_metrics(writer, totals);
     add_forecast_metrics(writer, service.workload.predict_finish_times());
-    writer.add_sample("cluster_demand_slots", "Solve slots that the active runs can use.",
-                      service.workload.estimate_demand().usable_slot_count);
+    if (const Result<FleetDemand> demand = estimate_fleet_demand(service.workload, list)) {
+      writer.add_sample("cluster_demand_slots", "Solve slots that the active runs can use.",
+                        demand->slot_count);
+    }
     respond(writer.make_response());
   };
   // In this order, a run that ends meanwhile is not counted twice.

@@ -66,6 +66,7 @@ std::vector<pb::QueueStatus::OmittedGroup> merge_queue_groups(const pb::QueueSta
       continue;
     }
     merged.back().set_run_count(merged.back().run_count() + group.run_count());
+    merged.back().set_blocked_count(merged.back().blocked_count() + group.blocked_count());
     merged.back().set_nominal_work(merged.back().nominal_work() + group.nominal_work());
   }
   return merged;
@@ -99,13 +100,18 @@ void Workload::load_run_list(const pb::ClientRequest::ListRuns& options,
   *request.mutable_list_runs() = options;
   send_node_request(
       backend_, request,
-      [this, start_time = *last_listing_time_,
+      [this, start_time = *last_listing_time_, has_groups = options.has_max_queued_count(),
        callback = std::move(callback)](Result<pb::ClientResponse> answer) {
         if (!answer) return callback(std::move(answer));
         std::erase_if(pending_runs_,
                       [&](const auto& entry) { return entry.second.listable_at < start_time; });
         const auto list = std::make_shared<pb::ClientResponse>(*std::move(answer));
-        record_run_list(*list, add_timeout(kRefreshTimeout, [callback, list] { callback(*list); }));
+        const bool is_latest = start_time >= recorded_listing_time_;
+        if (is_latest) recorded_listing_time_ = start_time;
+        if (is_latest && (has_groups || list->queue().queued_count() <= kCachedQueuedCount))
+          queue_ = list->queue();
+        record_run_list(*list, is_latest,
+                        add_timeout(kRefreshTimeout, [callback, list] { callback(*list); }));
       });
 }
 
@@ -137,6 +143,7 @@ void Workload::sample_new_run(const ForecastInput& input, const std::function<vo
 
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
+  if (run.has_job() || !is_cacheable(run)) unread_run_ids_.erase(run.run_id());
   if (!is_active(run) || run.control().is_held()) pending_runs_.erase(run.run_id());
   if (const auto entry = pending_runs_.find(run.run_id()); entry != pending_runs_.end()) {
     entry->second.listable_at =
@@ -159,10 +166,22 @@ void Workload::record_run(const pb::RunStatus& run) {
     active_run.input.sample = sampler_.find_shared_sample(run.job());
   active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
+  active_run.input.blocked_share = run.is_blocked() ? 1 : 0;
   active_run.input.queue_position = run.awaits_start() ? run.queue_position() : 0;
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
   active_run.input.recomputing_slice_count = run.recomputing_slice_count();
+}
+
+Result<void> Workload::check_cached_jobs(const pb::ClientResponse& list) const {
+  for (const pb::RunStatus& run : list.runs()) {
+    if (run.is_blocked() || !unread_run_ids_.contains(run.run_id())) continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the record holders of run_id={} have not supplied its job within {} s; retry",
+        run.run_id(), kRefreshTimeout.count());
+  }
+  return {};
 }
 
 std::string Workload::get_run_name(const std::string& run_id) const {
@@ -228,6 +247,7 @@ std::vector<ForecastInput> Workload::list_queue_inputs() const {
     set_precedence(get_precedence(group), input.job);
     input.job.clear_awaits_predecessor();
     input.queue_position = kLastQueuePosition;
+    input.blocked_share = static_cast<double>(group.blocked_count()) / group.run_count();
     input.copy_count = work / std::max(compute_nominal_work(similar.job), 1e-9);
     const pb::Problem& problem = similar.job.problem();
     const double step_s =
@@ -335,10 +355,8 @@ void Workload::erase_unknown_finish_times(std::map<std::string, int64_t>& finish
   }
 }
 
-void Workload::record_run_list(const pb::ClientResponse& list,
+void Workload::record_run_list(const pb::ClientResponse& list, bool is_latest,
                                const std::function<void()>& callback) {
-  if (list.queue().omitted_groups_size() > 0 || list.queue().queued_count() <= kCachedQueuedCount)
-    queue_ = list.queue();
   std::set<std::string_view> listed_ids;
   std::vector<std::string> ids_without_job;
   for (const pb::RunStatus& run : list.runs()) {
@@ -349,19 +367,29 @@ void Workload::record_run_list(const pb::ClientResponse& list,
     if (is_cacheable(run) && (entry == active_runs_.end() ||
                               entry->second.input.job.awaits_predecessor() != run.is_queued())) {
       ids_without_job.push_back(run.run_id());
+      if (entry == active_runs_.end()) unread_run_ids_.insert(run.run_id());
     }
   }
-  std::erase_if(active_runs_, [&](const auto& entry) { return !listed_ids.contains(entry.first); });
+  if (is_latest) {
+    std::erase_if(active_runs_,
+                  [&](const auto& entry) { return !listed_ids.contains(entry.first); });
+    std::erase_if(unread_run_ids_, [&](const auto& id) { return !listed_ids.contains(id); });
+  }
 
   const auto count_answer = make_barrier(ids_without_job.size() + 1, callback);
   for (const std::string& run_id : ids_without_job) {
     pb::ClientRequest request;
     request.mutable_get_run()->set_run_id(run_id);
     request.mutable_get_run()->set_include_job(true);
-    send_node_request(backend_, request, [this, count_answer](Result<pb::ClientResponse> answer) {
-      if (answer) record_run(answer->run());
+    const auto record_answer = [this, run_id, count_answer](Result<pb::ClientResponse> answer) {
+      if (answer) {
+        record_run(answer->run());
+      } else if (answer.error().code == ErrorCode::kNotFound) {
+        unread_run_ids_.erase(run_id);
+      }
       count_answer();
-    });
+    };
+    send_node_request(backend_, request, record_answer);
   }
   get_cluster_status(backend_, [this, count_answer](Result<pb::ClusterStatus> cluster) {
     if (cluster) record_capacity(*cluster);
@@ -370,6 +398,7 @@ void Workload::record_run_list(const pb::ClientResponse& list,
 }
 
 void Workload::record_capacity(const pb::ClusterStatus& cluster) {
+  cluster_ = cluster;
   capacity_ = {};
   for (const pb::MemberStatus& member : cluster.members()) {
     if (!member.is_alive() || member.mode() != pb::NODE_MODE_ACTIVE) continue;
@@ -379,9 +408,6 @@ void Workload::record_capacity(const pb::ClusterStatus& cluster) {
       continue;
     }
     ++capacity_.storage_node_count;
-    capacity_.storage_slot_count += member.solve_slot_count();
-    capacity_.max_storage_node_slot_count =
-        std::max(capacity_.max_storage_node_slot_count, member.solve_slot_count());
     capacity_.free_disk_bytes += member.free_disk_bytes();
   }
 }

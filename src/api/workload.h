@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,8 +20,6 @@ namespace parareal::api {
 // Of the live, active nodes.
 struct Capacity {
   int solve_slot_count = 0;
-  int storage_slot_count = 0;
-  int max_storage_node_slot_count = 0;
   int storage_node_count = 0;
   int compute_node_count = 0;
   int64_t free_disk_bytes = 0;  // Of the storage nodes.
@@ -66,6 +65,10 @@ class Workload {
   SolverSampler& get_sampler() { return sampler_; }
 
   const Capacity& get_capacity() const { return capacity_; }
+  // As of the latest listing.
+  const pb::ClusterStatus& get_cluster() const { return cluster_; }
+  // Fails with kUnavailable if the cache lacks a run of `list` because its job could not be read.
+  Result<void> check_cached_jobs(const pb::ClientResponse& list) const;
   size_t get_active_run_count() const { return active_runs_.size(); }
   // The cached runs in the order of their IDs, then the rest of the queue and the pending runs, and
   // last `additional_jobs`.
@@ -97,7 +100,9 @@ class Workload {
   void sample_run(const ForecastInput& input, const std::function<void()>& callback);
   // Removes the finish time of each queued run that follows a stalled, untimed or uncached one.
   void erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const;
-  void record_run_list(const pb::ClientResponse& list, const std::function<void()>& callback);
+  // `is_latest` is false if the answer to a later listing has arrived first.
+  void record_run_list(const pb::ClientResponse& list, bool is_latest,
+                       const std::function<void()>& callback);
   void record_capacity(const pb::ClusterStatus& cluster);
   // Returns a function that calls `callback`, once; it is also called after `timeout`.
   std::function<void()> add_timeout(std::chrono::seconds timeout,
@@ -108,11 +113,14 @@ class Workload {
   SolverSampler sampler_{backend_};
   std::map<std::string, ActiveRun> active_runs_;
   std::map<std::string, PendingRun> pending_runs_;
+  std::set<std::string> unread_run_ids_;  // Listed runs that belong in `active_runs_`.
   pb::QueueStatus queue_;
+  pb::ClusterStatus cluster_;
   WorkloadForecast recent_forecast_;
   std::chrono::steady_clock::time_point forecast_expiry_time_;
   Capacity capacity_;
   std::optional<std::chrono::steady_clock::time_point> last_listing_time_;
+  std::chrono::steady_clock::time_point recorded_listing_time_;  // The latest start among answers.
 };
 
 }  // namespace parareal::api

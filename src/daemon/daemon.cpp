@@ -33,6 +33,7 @@
 #include "protocol/core/metadata_writer.h"
 #include "protocol/core/timing.h"
 #include "protocol/gossip/cluster_identity.h"
+#include "protocol/placement/placement.h"
 #include "protocol/record/unloaded_records.h"
 #include "scheme/selection/model_id.h"
 #include "storage/data_directory.h"
@@ -64,6 +65,13 @@ Result<void> store_result(Result<Value> result, Value& target) {
   RETURN_IF_ERROR(result);
   target = *std::move(result);
   return {};
+}
+
+Result<void> check_sample_memory(const pb::Problem& problem, int64_t memory_bytes) {
+  if (get_required_memory_bytes(problem) <= memory_bytes) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "a solve needs {} bytes of memory, but this node has memory_bytes={}",
+                    get_required_memory_bytes(problem), memory_bytes);
 }
 
 uint64_t generate_random_seed() {
@@ -339,7 +347,10 @@ class Daemon {
           std::ranges::move(delivery_service_->get_metrics(), std::back_inserter(metrics));
           return metrics;
         },
-        [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
+        [this, memory_bytes = node_config.memory_bytes](
+            const pb::Job& job, const api::Callback<SolverSample>& callback) {
+          if (const Result<void> memory = check_sample_memory(job.problem(), memory_bytes); !memory)
+            return asio::post(event_loop_, std::bind_front(callback, memory.error()));
           sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
                      problem_completer_->get_command(), job, callback);
         },

@@ -34,24 +34,40 @@ Demand estimate_demand(std::span<const ForecastInput> inputs, const CostSnapshot
   std::set<std::string_view> run_ids;
   for (const ForecastInput& input : inputs) run_ids.insert(input.run_id);
   Demand demand;
+  demand.slot_counts.resize(inputs.size());
   // The rest of the queue can use slots only as far as its runs may start.
   const auto is_started = [](const ForecastInput& input) {
     return input.queue_position == 0 && input.copy_count == 1;
   };
-  double startable_count =
-      kMaxStartedRunCount - static_cast<double>(std::ranges::count_if(inputs, is_started));
+  const auto is_blocked = [&](const ForecastInput& input) {
+    return input.blocked_share >= 1 ||
+           (input.job.awaits_predecessor() && run_ids.contains(input.job.predecessor_run_id()));
+  };
+  double startable_count = kMaxStartedRunCount;
+  for (const ForecastInput& input : inputs)
+    startable_count -= is_started(input) && !is_blocked(input);
   for (size_t index = 0; index < inputs.size(); ++index) {
     const pb::Job& job = inputs[index].job;
-    if (job.awaits_predecessor() && run_ids.contains(job.predecessor_run_id())) continue;
-    double run_count = inputs[index].copy_count;
+    if (is_blocked(inputs[index])) continue;
+    double run_count = inputs[index].copy_count * (1 - inputs[index].blocked_share);
     if (!is_started(inputs[index])) {
       run_count = std::clamp(startable_count, 0.0, run_count);
       startable_count -= run_count;
     }
-    demand.usable_slot_count += static_cast<int>(
+    demand.slot_counts[index] = static_cast<int>(
         std::lround(run_count * count_usable_slots(inputs[index], costs, runs[index])));
+    demand.usable_slot_count += demand.slot_counts[index];
     demand.max_slots_per_solve =
         std::max({demand.max_slots_per_solve, job.problem().slots_per_solve(), 1});
+  }
+  // Only a task reports that its part is still lost, so one solve's slots remain for such runs.
+  const auto stalled = std::ranges::find_if(inputs, [&](const ForecastInput& input) {
+    return is_started(input) && input.blocked_share >= 1 && !input.job.awaits_predecessor();
+  });
+  if (demand.usable_slot_count == 0 && stalled != inputs.end()) {
+    demand.usable_slot_count = demand.max_slots_per_solve =
+        demand.slot_counts[stalled - inputs.begin()] =
+            std::max(stalled->job.problem().slots_per_solve(), 1);
   }
   if (std::ranges::all_of(runs, &RunForecast::is_measured)) {
     demand.min_duration_s = get_makespan_s(runs);

@@ -1,12 +1,15 @@
 // The solve slots that a set of runs can use, whatever the cluster has at present.
 #pragma once
 
+#include <vector>
+
 #include "forecast/forecast.h"
 
 namespace parareal {
 
 struct Demand {
-  int usable_slot_count = 0;  // More would be idle. A run that awaits another one adds none.
+  int usable_slot_count = 0;     // More would be idle. A run that awaits another one adds none.
+  std::vector<int> slot_counts;  // The part of each input.
   int max_slots_per_solve = 0;
   // The makespan with the usable slots. Absent if a run is neither timed nor sampled.
   std::optional<double> min_duration_s;

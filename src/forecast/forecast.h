@@ -25,7 +25,8 @@ struct ForecastInput {
   std::optional<SolverSample> sample{};
   int recomputing_slice_count = 0;  // As in pb::RunStatus.
   double copy_count = 1;            // It stands for so many equal runs. Positive.
-  int queue_position = 0;  // 0 once it has started. Equal positions are in the inputs' order.
+  int queue_position = 0;    // 0 once it has started. Equal positions are in the inputs' order.
+  double blocked_share = 0;  // Of the copies, as RunStatus.is_blocked. Only the demand omits them.
 };
 
 struct RunForecast {

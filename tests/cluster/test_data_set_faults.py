@@ -18,6 +18,7 @@ from support.data_sets import (
 )
 from support.harness import Cluster, wait_until
 from support.network import start_proxy
+from support.run_records import SHORT_JOB, restart_with_keys
 from support.scenarios import HEARTBEAT_INTERVAL_S, HEARTBEAT_OPTIONS, kill_nodes
 
 FULL_PART_SIZE_BYTES = 4 << 20
@@ -110,6 +111,21 @@ def test_run_waits_for_the_repeated_import_of_a_lost_part(
     import_forcing(cluster, directory)
     cluster.run("wait", run_id)
     cluster.run("verify", run_id, "--serial")
+
+
+def test_run_with_a_lost_part_lets_the_next_one_pass(
+    start_cluster: StartCluster, directory: Path
+) -> None:
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    restart_with_keys(cluster, max_started_runs=1)
+    import_forcing(cluster, directory)
+    digest = destroy_part(cluster)
+    run_id = cluster.submit(write_reading_job(directory))
+    wait_until(lambda: digest in cluster.get_status(run_id).get("stall_cause", ""))
+    cluster.wait_for_state(cluster.submit_by_http(SHORT_JOB), "complete")
+    assert cluster.run("cluster", "demand").stdout == "1\n"
+    import_forcing(cluster, directory)
+    cluster.wait_for_state(run_id, "complete")
 
 
 def test_lost_part_fails_runs_until_the_import_is_repeated(

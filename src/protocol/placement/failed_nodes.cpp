@@ -1,5 +1,8 @@
 #include "protocol/placement/failed_nodes.h"
 
+#include <algorithm>
+#include <chrono>
+
 #include "protocol/membership/node_health.h"
 #include "protocol/placement/placement.h"
 
@@ -20,9 +23,21 @@ bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* de
                             &pb::ModelFault::model_id) > 0;
 }
 
+bool has_live_majority_of(const Membership& membership, const Members& members) {
+  const auto is_alive = [&](const pb::Member* member) { return membership.is_alive(*member); };
+  return 2 * std::ranges::count_if(members, is_alive) > std::ssize(members);
+}
+
 }  // namespace
 
+bool expects_compute_nodes(const Membership& membership) {
+  return std::ranges::any_of(membership.get_roster(), [](const pb::Member* member) {
+    return member->process().solve_slot_count() == 0;
+  });
+}
+
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
+                                                              const pb::Member& reporter,
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
                                                               int slice_index) {
@@ -35,13 +50,10 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
   bool has_healthy_node = false;
   bool must_retry_healthy_node = false;
   const Members roster = membership.get_nodes();
-  const bool has_live_majority =
-      2 * std::ranges::count_if(
-              roster, [&](const pb::Member* member) { return membership.is_alive(*member); }) >
-      std::ssize(roster);
+  const bool has_live_majority = has_live_majority_of(membership, roster);
   for (const pb::Member* member : roster) {
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
-    if (member == &membership.get_self() || (other && other->has_worker_died())) {
+    if (member == &reporter || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
       if (!membership.is_eligible(member->name())) {
         has_absent_node = true;
@@ -71,7 +83,31 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
       (failed_names.size() == 1 ? has_untried_node : has_live_untried_node)) {
     return std::nullopt;
   }
+  // Without the storage nodes, this node may have forgotten the compute nodes that could try.
+  if (failed_names.size() < kMaxFailedNodeCount &&
+      !has_live_majority_of(membership, membership.get_roster())) {
+    return std::nullopt;
+  }
   return failed_names;
+}
+
+std::optional<std::vector<std::string>> confirm_own_failure(const Runtime& runtime,
+                                                            const Membership& membership,
+                                                            const pb::Problem& problem,
+                                                            pb::DeclinedSlice& decline) {
+  auto failed_names = confirm_slice_failure(membership, membership.get_self(), decline.run_id(),
+                                            problem, decline.slice_index());
+  if (!failed_names || failed_names->size() > 1 ||
+      !(runtime.is_compute_node() || expects_compute_nodes(membership))) {
+    decline.clear_sole_failure_at_ms();
+    return failed_names;
+  }
+  using std::chrono::milliseconds;
+  if (!decline.has_sole_failure_at_ms()) {
+    decline.set_sole_failure_at_ms(std::chrono::floor<milliseconds>(runtime.get_time()).count());
+  }
+  const Instant failed_at(milliseconds(decline.sole_failure_at_ms()));
+  return runtime.has_elapsed(failed_at, kSoleFailureTimeout) ? failed_names : std::nullopt;
 }
 
 }  // namespace parareal

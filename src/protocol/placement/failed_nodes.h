@@ -5,15 +5,31 @@
 #include <string>
 #include <vector>
 
+#include "protocol/core/runtime.h"
+#include "protocol/core/timing.h"
 #include "protocol/membership/membership.h"
 
 namespace parareal {
 
-// Returns this node and those whose decline of the slice has `has_worker_died`, if they are enough
-// to fail the run. Otherwise another node should try.
+// How long the failures of a single node leave a run stalled while compute nodes may join.
+inline constexpr Intervals kSoleFailureTimeout{600};
+
+// A storage node without slots declares that compute nodes will join, whose properties are unknown.
+bool expects_compute_nodes(const Membership& membership);
+
+// Returns `reporter` and the nodes whose decline of the slice has `has_worker_died`, if they are
+// enough to fail the run in this view. Otherwise another node should try.
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
+                                                              const pb::Member& reporter,
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
                                                               int slice_index);
+
+// As confirm_slice_failure for this node, but subject to kSoleFailureTimeout. It updates
+// `decline.sole_failure_at_ms`, which the caller must publish if the result is absent.
+std::optional<std::vector<std::string>> confirm_own_failure(const Runtime& runtime,
+                                                            const Membership& membership,
+                                                            const pb::Problem& problem,
+                                                            pb::DeclinedSlice& decline);
 
 }  // namespace parareal

@@ -66,6 +66,16 @@ void update_index_entry(pb::Register& value) {
   const pb::Job& job = value.definition().job();
   entry.set_requirements(extract_requirements(job.problem()).SerializeAsString());
   entry.set_nominal_work(static_cast<float>(compute_nominal_work(job)));
+  *entry.mutable_data_set_ids() = job.data_set_ids();
+}
+
+bool has_incomplete_index_entry(const pb::Register& value) {
+  const pb::RunIndexEntry& entry = value.summary().index_entry();
+  const pb::Job& job = value.definition().job();
+  if (entry.requirements().empty() || job.problem().model_memory_bytes() == 0) return false;
+  pb::Problem requirements;
+  return requirements.ParseFromString(entry.requirements()) &&
+         requirements.model_memory_bytes() == 0;
 }
 
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {

@@ -21,6 +21,9 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition);
 // Call it after each change of the register.
 void update_index_entry(pb::Register& value);
 
+// Whether the requirements lack the job's memory_gib, as in an entry that format 5 stored.
+bool has_incomplete_index_entry(const pb::Register& value);
+
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
 
 // Does not check RunFilter.states.

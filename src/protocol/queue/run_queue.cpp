@@ -17,21 +17,14 @@ namespace {
 // An update takes time in proportion to the active runs, and so does the pause after it.
 constexpr Intervals kUpdateDelayPerRun{2e-5};
 constexpr Intervals kMinUpdateDelay{0.01};
+// With this many runs that await a lost part, no further run on their data sets starts.
+constexpr int kMaxStalledCountPerDataSet = 32;
 constexpr StartPool kBlockedPool{.id = 0, .limit = 0};
 constexpr StartPool kWholeCluster{.id = 1, .limit = std::numeric_limits<int>::max() / 2};
 
 bool has_surviving_holder(const Membership& membership, const pb::RunSummary& summary) {
   return std::ranges::any_of(summary.holders(),
                              [&](const auto& holder) { return !membership.is_retired(holder); });
-}
-
-// Whether most of the holders that are not retired are alive.
-bool can_change_register(const Membership& membership, const pb::RunSummary& summary) {
-  int margin = 0;
-  for (const pb::NodeReference& holder : summary.holders()) {
-    if (!membership.is_retired(holder)) margin += membership.is_alive(holder) ? 1 : -1;
-  }
-  return margin > 0;
 }
 
 int count_started_runs(const Catalog& catalog) {
@@ -50,6 +43,14 @@ Intervals get_update_delay(const Catalog& catalog) {
 }
 
 }  // namespace
+
+bool can_change_register(const Membership& membership, const pb::RunSummary& summary) {
+  int margin = 0;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (!membership.is_retired(holder)) margin += membership.is_alive(holder) ? 1 : -1;
+  }
+  return margin > 0;
+}
 
 int64_t count_reserved_disk_bytes(const NodeContext& context) {
   int64_t size_bytes = 0;
@@ -96,7 +97,20 @@ std::vector<std::string> RunQueue::list_first_runs(int count) {
   return run_ids;
 }
 
+bool RunQueue::is_start_blocked(const pb::RunSummary& summary) const {
+  return is_blocked_by_predecessor(summary.index_entry()) || is_blocked_by_lost_part(summary);
+}
+
 void RunQueue::describe_position(pb::RunStatus& status) const {
+  if (const pb::RunSummary* summary = context_.catalog.find(status.run_id());
+      summary && is_active(*summary)) {
+    // A predecessor that computes may have ended without this catalog's knowledge.
+    const pb::RunIndexEntry& entry = summary->index_entry();
+    const pb::RunSummary* predecessor = context_.catalog.find(entry.predecessor_run_id());
+    status.set_is_blocked(is_blocked_by_lost_part(*summary) ||
+                          (is_blocked_by_predecessor(entry) &&
+                           (is_held(*predecessor) || awaits_queue(*predecessor))));
+  }
   if (!status.awaits_start()) return;
   const auto position =
       std::ranges::lower_bound(positions_, status.run_id(), {}, &Position::run_id);
@@ -128,6 +142,16 @@ bool RunQueue::is_blocked_by_predecessor(const pb::RunIndexEntry& entry) const {
   const pb::RunSummary* predecessor = context_.catalog.find(entry.predecessor_run_id());
   return predecessor != nullptr && is_active(*predecessor) &&
          has_surviving_holder(context_.membership, *predecessor);
+}
+
+// Stalled runs count against no limit, so without the second condition a whole ensemble would
+// start.
+bool RunQueue::is_blocked_by_lost_part(const pb::RunSummary& summary) const {
+  if (!awaits_queue(summary)) return summary.awaits_lost_part();
+  return std::ranges::any_of(summary.index_entry().data_set_ids(), [&](const std::string& id) {
+    const auto entry = stalled_counts_.find(id);
+    return entry != stalled_counts_.end() && entry->second >= kMaxStalledCountPerDataSet;
+  });
 }
 
 StartPool RunQueue::find_pool(const pb::RunSummary& summary) {
@@ -173,6 +197,11 @@ void RunQueue::update() {
   position_indexes_.clear();
   positions_.clear();
   const Catalog& catalog = context_.catalog;
+  stalled_counts_.clear();
+  for (const auto& [run_id, summary] : catalog.get_active_table().get_entries()) {
+    if (!summary.awaits_lost_part() || awaits_queue(summary)) continue;
+    for (const std::string& id : summary.index_entry().data_set_ids()) ++stalled_counts_[id];
+  }
   if (count_queued_runs(catalog) == 0) {
     pools_by_requirements_.clear();
     return due_times_.clear();
@@ -188,7 +217,7 @@ void RunQueue::update() {
     const auto index = static_cast<int>(summaries.size());
     summaries.push_back(&summary);
     positions_.push_back({run_id, 0, 0});
-    if (is_blocked_by_predecessor(entry)) {
+    if (is_start_blocked(summary)) {
       if (awaits_queue(summary)) blocked_indexes.push_back(index);
       continue;
     }

@@ -13,6 +13,9 @@
 
 namespace parareal {
 
+// Whether most of the holders that are not retired are alive.
+bool can_change_register(const Membership& membership, const pb::RunSummary& summary);
+
 // The storage that the active runs need.
 int64_t count_reserved_disk_bytes(const NodeContext& context);
 
@@ -31,9 +34,11 @@ class RunQueue {
   void end_submission() { --submission_count_; }
 
   pb::QueueStatus get_status() const;
-  // The first `count` runs of the queue. Those that wait for their predecessors are its last.
+  // The first `count` runs of the queue. Those with is_start_blocked are its last.
   std::vector<std::string> list_first_runs(int count);
-  // Sets the queue_position and nominal_work_ahead of a run that awaits its start.
+  // Whether the run awaits its predecessor or a lost part, and so counts against no limit.
+  bool is_start_blocked(const pb::RunSummary& summary) const;
+  // Sets is_blocked, and the queue_position and nominal_work_ahead of a run that awaits its start.
   void describe_position(pb::RunStatus& status) const;
 
   void handle_tick();
@@ -47,6 +52,7 @@ class RunQueue {
 
   int get_started_limit() const;
   bool is_blocked_by_predecessor(const pb::RunIndexEntry& entry) const;
+  bool is_blocked_by_lost_part(const pb::RunSummary& summary) const;
   StartPool find_pool(const pb::RunSummary& summary);
   StartPool compute_pool(const std::string& requirements) const;
   void update_if_stale();
@@ -60,6 +66,7 @@ class RunQueue {
   std::vector<int> position_indexes_;  // In the order of the queue.
   std::map<std::string, Instant> due_times_;
   std::unordered_map<std::string, StartPool> pools_by_requirements_;
+  std::map<std::string, int> stalled_counts_;  // The runs that await a lost part, by data set ID.
   uint64_t view_version_ = 0;
   Instant updated_at_ = kDistantPast;
   bool is_stale_ = true;

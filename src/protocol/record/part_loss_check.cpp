@@ -1,5 +1,7 @@
 #include "protocol/record/part_loss_check.h"
 
+#include <algorithm>
+
 #include "protocol/blobs/blob_inventory.h"
 #include "protocol/core/failure.h"
 #include "protocol/record/input_replicator.h"
@@ -30,6 +32,12 @@ void PartLossCheck::handle_report(const std::string& run_id, const pb::RecordRep
   pb::BlobInventory query;
   query.add_digests(digest);
   locate_blobs(context_, run_id, query, guard_.wrap(handle_locations));
+}
+
+bool PartLossCheck::is_waiting() const {
+  return std::ranges::any_of(denials_, [&](const auto& entry) {
+    return !context_.runtime.has_elapsed(entry.second.last_time, kRequestLifetime);
+  });
 }
 
 std::string PartLossCheck::describe_wait() const {

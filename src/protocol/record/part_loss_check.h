@@ -17,6 +17,8 @@ class PartLossCheck {
   // The failure "input_lost", if all storage nodes have denied a part for import_timeout, and
   // have just done so again.
   std::optional<pb::Failure> find_loss() const;
+  // Whether all storage nodes have denied an awaited part within kRequestLifetime.
+  bool is_waiting() const;
   // The stall cause of a run that awaits a part without a copy, or the empty string.
   std::string describe_wait() const;
 

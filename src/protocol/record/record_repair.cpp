@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
+#include "protocol/placement/placement.h"
 #include "protocol/slices/thinning.h"
 
 namespace parareal {
@@ -12,6 +14,8 @@ constexpr size_t kMaxConcurrentCopyCount = 16;
 constexpr size_t kMaxConcurrentRecomputationCount = 8;  // Of solves, and of replays.
 // A copy is postponed after this many failed requests, and then whenever their number has doubled.
 constexpr size_t kMaxFirstFailureCount = 10;
+// After this many refusals, a recomputation is still retried, but no longer asks for a slot.
+constexpr int kMaxRefusalCount = 5;
 constexpr Intervals kMaxRecomputationRetryDelay{600};
 // A revision is a counter in its high bits. Its low bits are random, so that two holders who revise
 // one slice at the same time are very unlikely to give different contents the same revision.
@@ -42,6 +46,7 @@ void RecordRepair::advance(const std::function<bool()>& reserve_recomputation) {
     return std::ranges::any_of(check.needed_repairs,
                                [](const auto& entry) { return entry.second > RepairKind::kCopy; });
   });
+  if (needs_recomputation) check_solvers();
   may_recompute_ = needs_recomputation && (may_recompute_ || reserve_recomputation());
   has_deferred_recomputations_ = needs_recomputation && !may_recompute_;
   start_repairs();
@@ -50,6 +55,28 @@ void RecordRepair::advance(const std::function<bool()>& reserve_recomputation) {
 bool RecordRepair::has_active_copies() const {
   return std::ranges::any_of(
       repairs_, [](const auto& entry) { return entry.second.kind == RepairKind::kCopy; });
+}
+
+bool RecordRepair::awaits_recomputation() const {
+  const auto needs_slot = [](const auto& entry) {
+    return entry.second.kind > RepairKind::kCopy && entry.second.refusal_count < kMaxRefusalCount;
+  };
+  return std::ranges::any_of(repairs_, needs_slot) ||
+         std::ranges::any_of(postponed_repairs_, needs_slot);
+}
+
+// The first solver ends the backoff, since a compute node without work soon exits.
+void RecordRepair::check_solvers() {
+  const Membership& membership = context_.membership;
+  const bool has_solver =
+      std::ranges::any_of(membership.get_nodes(), [&](const pb::Member* member) {
+        return can_solve(membership, member->name(), state_.get_job().problem());
+      });
+  if (std::exchange(has_solver_, has_solver) || !has_solver) return;
+  for (auto* repairs : {&repairs_, &postponed_repairs_}) {
+    for (auto& [key, repair] : *repairs)
+      repair.started_at = repair.retry_time = context_.runtime.get_time();
+  }
 }
 
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
@@ -96,6 +123,7 @@ bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   repair.replicator.reset();
   repair.retry_time = runtime.get_time();
   if (!is_copy) {
+    repair.refusal_count += has_solver_;
     repair.retry_time +=
         std::clamp((runtime.get_time() - repair.started_at) / 4, runtime.get_duration(kRetryPeriod),
                    runtime.get_duration(kMaxRecomputationRetryDelay));

@@ -21,6 +21,8 @@ class RecordRepair {
   void advance(const std::function<bool()>& reserve_recomputation);
   bool has_active_copies() const;
   bool has_deferred_recomputations() const { return has_deferred_recomputations_; }
+  // Whether a lost blob needs a solve slot, and has not been refused repeatedly in spite of one.
+  bool awaits_recomputation() const;
   bool is_idle() const { return repairs_.empty() && postponed_repairs_.empty(); }
 
  private:
@@ -30,6 +32,7 @@ class RecordRepair {
     Instant started_at;
     Instant retry_time{};
     size_t failure_count = 0;  // At the last postponement.
+    int refusal_count = 0;     // Of a recomputation, while `has_solver_` was true.
     // While the repair is not postponed.
     Copies initial_copies{};
     Instant advanced_at = kDistantPast;
@@ -45,6 +48,7 @@ class RecordRepair {
   bool advance_repair(const BlobKey& key, Repair& repair);
   void commit(pb::SavedSlice slice);
   void check_slices();
+  void check_solvers();
   RepairKind get_needed_kind(const BlobKey& key) const;
   void start_repairs();
   void start_repair(const BlobKey& key, Repair repair);
@@ -60,6 +64,7 @@ class RecordRepair {
   uint64_t checked_view_version_ = 0;
   uint64_t definition_hash_ = 0;
   int checked_thinned_count_ = 0;  // At the last check.
+  bool has_solver_ = true;         // Whether any node could solve the run at the last check.
   bool may_recompute_ = false;
   bool has_deferred_recomputations_ = false;
 };

@@ -8,6 +8,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/membership/run_control.h"
 #include "protocol/placement/cpu_classes.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
@@ -130,6 +131,8 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
                                 state_.get_definition_hash())) {
     reported_failure_ = make_duplicate_run_failure();
   } else if (report.has_failure()) {
+    if (report.failure().code() == "worker_failure" && !confirms_worker_failure(message))
+      return context_.messenger.reply(Caller(message), {});
     reported_failure_ = report.failure();
     failure_reported_at_ = context_.runtime.get_time();
   } else if (report.has_saved_slice() && is_created(state_.get_summary())) {
@@ -148,6 +151,16 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
     }
     context_.messenger.reply(caller, std::move(reply));
   });
+}
+
+// The reporter may have been cut off, and then knows neither the progress nor the other nodes.
+bool RecordReplica::confirms_worker_failure(const pb::Envelope& message) const {
+  const int saved_count = state_.get_saved_count();
+  const pb::Member* reporter = context_.membership.find(message.sender().name());
+  return reporter != nullptr &&
+         message.slice_index() >= saved_count - recomputations_.count_awaited_slices(saved_count) &&
+         confirm_slice_failure(context_.membership, *reporter, state_.get_run_id(),
+                               state_.get_job().problem(), message.slice_index());
 }
 
 void RecordReplica::confirm_in_batch(RecordSync::ConfirmationHandler handler) {
@@ -340,7 +353,8 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   if (!find_due_cpu_class(context_.membership, state_.get_register()).empty()) return true;
-  if (is_expiry_due() || find_due_thinned_count()) return true;
+  if (is_expiry_due() || find_due_thinned_count() || is_summary_outdated(state_.get_register()))
+    return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
   const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
@@ -459,7 +473,40 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
     value.mutable_summary()->set_thinned_slice_count(*count);
     return true;
   }
-  return is_acting_holder() && change_holders(value);
+  if (!is_acting_holder()) return false;
+  if (!is_summary_outdated(value)) return change_holders(value);
+  // Every version gets a new index entry.
+  value.mutable_summary()->set_awaits_lost_part(awaits_lost_part());
+  return true;
+}
+
+bool RecordReplica::awaits_lost_part() const {
+  return is_active(state_.get_summary()) && !awaits_queue(state_.get_summary()) &&
+         part_losses_.is_waiting();
+}
+
+bool RecordReplica::is_summary_outdated(const pb::Register& value) const {
+  return is_active(value.summary()) && (value.summary().awaits_lost_part() != awaits_lost_part() ||
+                                        has_incomplete_index_entry(value));
+}
+
+int RecordReplica::count_recomputation_slots() const {
+  const pb::RunSummary& summary = state_.get_summary();
+  // The demand of a started run includes its recomputations.
+  if ((is_active(summary) && !awaits_queue(summary)) || summary.is_deleted() ||
+      !repair_.awaits_recomputation() || !is_acting_holder()) {
+    return 0;
+  }
+  const Membership& membership = context_.membership;
+  const pb::Problem& problem = state_.get_job().problem();
+  const auto is_solver = [&](const pb::Member* member) {
+    return can_solve(membership, member->name(), problem);
+  };
+  if (std::ranges::any_of(membership.get_roster(), is_solver) ||
+      awaits_model(membership, problem) || find_version_failure(membership, problem)) {
+    return 0;
+  }
+  return std::max(problem.slots_per_solve(), 1);
 }
 
 std::optional<int> RecordReplica::find_due_thinned_count() const {

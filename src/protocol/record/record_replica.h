@@ -37,6 +37,8 @@ class RecordReplica {
   const PartLossCheck& get_part_losses() const { return part_losses_; }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
   const RecomputationReports& get_recomputations() const { return recomputations_; }
+  // This run's contribution to Member.Process.recomputation_slot_count.
+  int count_recomputation_slots() const;
   // The latest report of the delivering node. It is neither stored nor replicated.
   const pb::DeliveryProgress& get_delivery_report() const { return delivery_report_; }
   void set_delivery_report(const pb::DeliveryProgress& report) { delivery_report_ = report; }
@@ -67,6 +69,7 @@ class RecordReplica {
     Instant requested_at;
   };
 
+  bool confirms_worker_failure(const pb::Envelope& message) const;
   void commit_batch_if_due();
   void advance();
   bool is_acting_holder() const;
@@ -87,6 +90,9 @@ class RecordReplica {
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
+  bool awaits_lost_part() const;
+  // Whether the queue would misjudge the run by the summary of `value`.
+  bool is_summary_outdated(const pb::Register& value) const;
   std::optional<int> find_due_thinned_count() const;
   bool change_holders(pb::Register& value) const;
   // Whether `next` omits a live holder before a majority of `next` has the whole record. That

@@ -250,12 +250,22 @@ void RecordService::handle_tick() {
       if (lacks_register(run_id)) fetch_register(run_id);
     }
     check_old_disk_recovery();
+    publish_recomputation_slots();
   }
   if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod) ||
       recent_load_count_ >= kMaxRecentLoadCount) {
     recent_load_count_ = 0;
     unload_replicas();
   }
+}
+
+void RecordService::publish_recomputation_slots() {
+  int slot_count = 0;
+  for (const std::string& run_id : ticks_.get_run_ids())
+    slot_count = std::max(slot_count, replicas_.at(run_id)->count_recomputation_slots());
+  if (slot_count == context_.membership.get_self().process().recomputation_slot_count()) return;
+  context_.membership.update_own_process(
+      [&](pb::Member::Process& process) { process.set_recomputation_slot_count(slot_count); });
 }
 
 void RecordService::check_old_disk_recovery() {

@@ -50,6 +50,7 @@ class RecordService {
   RecordReplica* open_replica(const std::string& run_id, const pb::Register& decided);
   // Erases the replica if it has expired, and returns whether it had.
   bool erase_if_expired(const std::string& run_id);
+  void publish_recomputation_slots();
   void check_old_disk_recovery();
   void start_due_run(const std::string& run_id, Instant due_at);
   void maintain_record(const std::string& run_id);

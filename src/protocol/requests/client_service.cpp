@@ -266,8 +266,12 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
                            handler = std::move(handler)](pb::ClientResponse response) {
     if (!response.run().is_queued()) return handler(std::move(response));
     const std::string& run_id = request.run_id();
-    const auto failed_names =
-        confirm_slice_failure(context_.membership, run_id, response.run().job().problem(), 0);
+    const pb::DeclinedSlice* published =
+        find_declined_slice(context_.membership.get_self(), run_id, 0);
+    pb::DeclinedSlice decline = published ? *published : pb::DeclinedSlice();
+    decline.set_run_id(run_id);
+    const auto failed_names = confirm_own_failure(context_.runtime, context_.membership,
+                                                  response.run().job().problem(), decline);
     if (request.has_refusal() && failed_names) {
       pb::ClientRequest failure_request;
       failure_request.mutable_dequeue_run()->set_run_id(run_id);
@@ -277,11 +281,7 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
                       fmt::join(*failed_names, ", "), request.refusal()));
       return handle_request(failure_request, handler);
     }
-    const pb::DeclinedSlice* published =
-        find_declined_slice(context_.membership.get_self(), run_id, 0);
-    pb::DeclinedSlice decline;
-    decline.set_run_id(run_id);
-    decline.set_decline_count(published ? published->decline_count() + 1 : 1);
+    decline.set_decline_count(decline.decline_count() + 1);
     decline.set_has_worker_died(request.has_refusal());
     decline.set_start_failure(
         fmt::format("node {} could not start the run: {:.300}", context_.runtime.get_name(),
@@ -404,6 +404,8 @@ pb::ClientResponse ClientService::describe_cluster() {
     *status.mutable_bundle_runtimes() = member.process().bundle_runtimes();
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;
+    status.set_is_leaving(member.process().is_leaving());
+    status.set_recomputation_slot_count(member.process().recomputation_slot_count());
     status.set_is_disk_full(member.process().is_disk_full());
     status.set_has_bad_links(context_.membership.has_bad_links(name));
     status.set_load(sample.load());

@@ -26,12 +26,13 @@ std::optional<SortKey> parse_cursor(std::string_view cursor) {
 
 using OmittedGroups = std::map<Precedence, pb::QueueStatus::OmittedGroup>;
 
-void add_omitted_run(const pb::RunSummary& summary, const pb::RunIndexEntry& entry,
+void add_omitted_run(const pb::RunSummary& summary, const pb::RunIndexEntry& entry, bool is_blocked,
                      OmittedGroups& groups) {
   const Precedence precedence = get_precedence(summary, entry);
   pb::QueueStatus::OmittedGroup& group = groups[precedence];
   set_precedence(precedence, group);
   group.set_run_count(group.run_count() + 1);
+  group.set_blocked_count(group.blocked_count() + is_blocked);
   group.set_nominal_work(group.nominal_work() + entry.nominal_work());
 }
 
@@ -185,7 +186,10 @@ void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
     ++state_counts[row.state_name];
     if (request.has_max_queued_count() && awaits_queue(*row.summary) &&
         !first_ids.contains(row.key.second)) {
-      if (!is_held(*row.summary)) add_omitted_run(*row.summary, *row.entry, omitted_groups);
+      if (!is_held(*row.summary)) {
+        add_omitted_run(*row.summary, *row.entry, queue_.is_start_blocked(*row.summary),
+                        omitted_groups);
+      }
       return;
     }
     if (!cursor || precedes(*cursor, row.key)) rows.push_back(&row);
@@ -218,6 +222,10 @@ void RunIndex::select_page(const pb::ClientRequest::ListRuns& request,
     pb::RunStatus& status = *response.add_runs() =
         make_brief_status(context_.membership, *row->summary, *row->entry);
     queue_.describe_position(status);
+    if (status.state() == pb::RUN_STATE_RUNNING && !row->summary->holders().empty() &&
+        !can_change_register(context_.membership, *row->summary)) {
+      status.set_is_blocked(true);
+    }
   }
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/placement/delivering_node.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/record_group.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
@@ -28,13 +29,6 @@ bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Mem
   }
   return size_bytes > 0 && (member->process().is_disk_full() ||
                             loads.get_sample(*member).free_disk_bytes() < size_bytes);
-}
-
-// A storage node without slots declares that compute nodes will join, whose properties are unknown.
-bool expects_compute_nodes(const Membership& membership) {
-  return std::ranges::any_of(membership.get_roster(), [](const pb::Member* member) {
-    return member->process().solve_slot_count() == 0;
-  });
 }
 
 Result<void> check_memory(const Membership& membership, const pb::Problem& problem) {

@@ -290,13 +290,14 @@ void Run::confirm_progress(DeferredCall& call) {
   }));
 }
 
-void Run::report(const pb::RecordReport& report, std::function<void(bool)> handler) {
+void Run::report(const pb::RecordReport& report, std::function<void(bool)> handler,
+                 int slice_index) {
   const std::vector<std::string> names = get_holder_names(failed_call_count_ + 1);
   if (names.empty()) {
     context_.runtime.defer([handler = std::move(handler)] { handler(false); });
     return;
   }
-  pb::Envelope message = make_envelope(0);
+  pb::Envelope message = make_envelope(slice_index);
   *message.mutable_record_report() = report;
   const auto handle_reply = [this, handler = std::move(handler)](const pb::Envelope* reply) {
     const bool is_recorded = reply && reply->has_record_report();

@@ -104,7 +104,8 @@ class Run {
   // Level-triggered: requests `call` once has_confirmed_progress.
   void confirm_progress(DeferredCall& call);
   // Calls a holder, and after a failure the next one. `handler` learns whether a majority has it.
-  void report(const pb::RecordReport& report, std::function<void(bool is_recorded)> handler);
+  void report(const pb::RecordReport& report, std::function<void(bool is_recorded)> handler,
+              int slice_index = 0);
 
  private:
   friend class RunDirectory;

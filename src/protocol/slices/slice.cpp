@@ -433,10 +433,11 @@ std::optional<pb::Failure> Slice::find_failure() const {
 void Slice::send_report(const pb::RecordReport& report) {
   if (is_reporting_ || !context_.runtime.restart_if_elapsed(reported_at_, kTickPeriod)) return;
   is_reporting_ = true;
-  run_->report(report, guard_.wrap([this](bool is_recorded) {
+  const auto handle_reply = [this](bool is_recorded) {
     is_reporting_ = false;
     if (is_recorded) recorded_at_ = context_.runtime.get_time();
-  }));
+  };
+  run_->report(report, guard_.wrap(handle_reply), slice_index_);
 }
 
 }  // namespace parareal

@@ -37,7 +37,7 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   }
 
   const auto failed_names =
-      confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_);
+      confirm_own_failure(context_.runtime, context_.membership, run_.get_problem(), decline);
   if (!failed_names) {
     decline.set_has_worker_died(true);
     return publish_decline();
