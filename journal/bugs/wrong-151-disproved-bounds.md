@@ -17,6 +17,6 @@ At first they found nothing: at tolerance 0, the perturbation was below the roun
 which would cost a request per run; the list of unfinished ancestors is empty for any chain of complete runs.
 
 **Cost.** Such a sequential continuation has up to 6 probes and another `problem_sha256`. The status of a run that was continued from an active one needs that run's record too.
-Once the failed ancestor is deleted, its failure is forgotten.
+Once the failed ancestor is deleted, its failure is forgotten, and a result that such a descendant has delivered is not rewritten.
 
-**Test.** `tests/runs/test_disproved_bounds.py`.
+**Test.** `tests/runs/test_disproved_bounds.py` and `RunDeliveryTest.FailureWithdrawsTheBoundsThatItDisproves`.

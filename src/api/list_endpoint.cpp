@@ -106,8 +106,10 @@ json format_run_list(const pb::ClientRequest::ListRuns& options, const pb::Clien
 // Applies add_inherited_error to the runs from `run_index` on, one at a time.
 void add_inherited_errors(Service& service, const std::shared_ptr<pb::ClientResponse>& list,
                           int run_index, const std::function<void()>& callback) {
-  while (run_index < list->runs_size() && !list->runs(run_index).has_unknown_initial_error())
+  while (run_index < list->runs_size() && !list->runs(run_index).has_unknown_initial_error() &&
+         list->runs(run_index).unfinished_ancestors().empty()) {
     ++run_index;
+  }
   if (run_index == list->runs_size()) return callback();
   const auto handle_run = [&service, list, run_index, callback](Result<pb::RunStatus> run) {
     if (run) {

@@ -143,7 +143,8 @@ Result<void> CommandDelivery::publish_run_description(const pb::RunStatus& run) 
   const Result<std::string> version = store_->replace_object(
       key,
       format_description_file(format_run_description(run.job(), run.run_id(), certificates,
-                                                     /*is_partial=*/!prefix.is_complete)),
+                                                     /*is_partial=*/!prefix.is_complete,
+                                                     run.disproving_failure_code())),
       stored_object ? stored_object->version : "");
   RETURN_IF_ERROR(version);
   const Result<std::string> stored_version = store_->read_version(key);

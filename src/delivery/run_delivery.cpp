@@ -63,8 +63,8 @@ Result<int64_t> RunDelivery::publish_data_sets(const pb::RunStatus& run, bool is
     if (run.state() != pb::RUN_STATE_RUNNING) delivery.data_set->require_confirmation();
     delivery.data_set->set_covered_prefix(is_superseded ? std::optional(get_result_prefix(run))
                                                         : std::nullopt);
-    const Result<void> outcome = publish_series(
-        delivery, certificates, run.state() != pb::RUN_STATE_COMPLETE, read_array, open_array);
+    const Result<void> outcome =
+        publish_series(delivery, certificates, run, read_array, open_array);
     if (!outcome && outcome.error().code == ErrorCode::kNotFound) series_.clear();
     RETURN_IF_ERROR(outcome);
     size_bytes += delivery.data_set->get_size_bytes();
@@ -107,7 +107,7 @@ Result<bool> RunDelivery::raise_prefix(const ResultPrefix& prefix) {
 // only.
 Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
                                          std::span<const pb::Certificate> certificates,
-                                         bool is_partial, const ArrayReader& read_array,
+                                         const pb::RunStatus& run, const ArrayReader& read_array,
                                          const ArrayOpener& open_array) const {
   if (!job_.has_model_description())
     return make_error(ErrorCode::kDataLoss, "run_id={} has no description of its model", run_id_);
@@ -120,7 +120,7 @@ Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
   Result<ResultDescription> description = describe_result(
       job_, run_id_, delivery.series, std::move(model->fields), model->step_duration_s);
   RETURN_IF_ERROR(description);
-  description->is_partial = is_partial;
+  description->is_partial = run.state() != pb::RUN_STATE_COMPLETE;
   const auto created_writer =
       ResultWriter::create(create_zarr_file(delivery.data_set), *std::move(description));
   RETURN_IF_ERROR(created_writer);
@@ -140,7 +140,10 @@ Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
           : delivery.reader.read_records(
                 certificates, records.empty() ? -1 : records.back().summary.period.end_step_index,
                 read_array, append_record);
-  if (outcome) outcome = writer.finish(certify_slices(job_, certificates, job_.problem()));
+  if (outcome) {
+    outcome = writer.finish(
+        certify_slices(job_, certificates, job_.problem(), run.disproving_failure_code()));
+  }
   // The chunks of the later records may not have been written.
   if (!outcome)
     records.resize(std::max(stored_count, delivery.data_set->get_stored_record_count()));

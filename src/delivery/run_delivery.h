@@ -49,8 +49,9 @@ class RunDelivery {
   Result<int64_t> publish_data_sets(const pb::RunStatus& run, bool is_superseded,
                                     const ArrayReader& read_array, const ArrayOpener& open_array);
   Result<void> publish_series(SeriesDelivery& delivery,
-                              std::span<const pb::Certificate> certificates, bool is_partial,
-                              const ArrayReader& read_array, const ArrayOpener& open_array) const;
+                              std::span<const pb::Certificate> certificates,
+                              const pb::RunStatus& run, const ArrayReader& read_array,
+                              const ArrayOpener& open_array) const;
   // Appends the states after those in `records` without holding one in memory.
   Result<void> stream_states(std::span<const pb::Certificate> certificates,
                              const ArrayOpener& open_array, ResultWriter& writer,

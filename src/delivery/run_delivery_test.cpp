@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <limits>
 #include <random>
 
 #include "common/file.h"
@@ -196,6 +197,21 @@ TEST_F(RunDeliveryTest, RestoredRunLeavesALongerResultUnchanged) {
     EXPECT_EQ(delivery.get_progress().slice_count(), 6);
     EXPECT_EQ(hash_files(directory), expected);
   }
+}
+
+TEST_F(RunDeliveryTest, FailureWithdrawsTheBoundsThatItDisproves) {
+  define_run(25, 1);
+  const fs::path directory = create_store_directory();
+  RunDelivery delivery(open_directory_store(directory), run_, true);
+  const auto read_error_bound = [&]() -> double {
+    const fs::path path = fs::directory_iterator(directory)->path() / ".zattrs";
+    return nlohmann::json::parse(*read_file(path, 1 << 20)).at("error_bound");
+  };
+  ASSERT_TRUE(publish_prefix(delivery, 6));
+  EXPECT_LT(read_error_bound(), 1e-6);
+  run_.set_disproving_failure_code("nondeterministic_model");
+  ASSERT_TRUE(publish_prefix(delivery, 6, pb::RUN_STATE_FAILED));
+  EXPECT_EQ(read_error_bound(), std::numeric_limits<double>::max());
 }
 
 TEST_F(RunDeliveryTest, ChangedChunkOfEqualSizeIsWrittenAgain) {

@@ -4,6 +4,7 @@
 #include "job/certificate_json.h"
 #include "job/inherited_keys.h"
 #include "job/job_json.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -30,15 +31,19 @@ json format_slice_description(const pb::Job& job, int64_t end_step_index,
 }
 
 json format_run_description(const pb::Job& job, const std::string& run_id,
-                            std::span<const pb::Certificate> certificates, bool is_partial) {
+                            std::span<const pb::Certificate> certificates, bool is_partial,
+                            std::string_view failure_code) {
   json description{{"partial", is_partial},
                    {"job", format_job(job)},
                    {"problem_sha256", format_hex(compute_problem_digest(job.problem()))},
                    {"slices", json::array()}};
   if (!run_id.empty()) description["run_id"] = run_id;
   description.update(format_bundle_status(job.problem().model().bundle()));
-  for (const pb::Certificate& certificate : certificates)
-    description["slices"].push_back(format_certificate(certificate));
+  if (!failure_code.empty()) description["bounds_disproved_by"] = failure_code;
+  for (const pb::Certificate& certificate : certificates) {
+    json& slice = description["slices"].emplace_back(format_certificate(certificate));
+    slice["error_bound"] = get_valid_bound(failure_code, certificate.error_bound());
+  }
   return description;
 }
 

@@ -24,10 +24,10 @@ std::string format_slice_directory_name(int slice_index);
 nlohmann::json format_slice_description(const pb::Job& job, int64_t end_step_index,
                                         const pb::Certificate& certificate);
 
-// `run_id` is empty for a local solve.
+// `run_id` is empty for a local solve. `failure_code` is the run's disproving_failure_code.
 nlohmann::json format_run_description(const pb::Job& job, const std::string& run_id,
                                       std::span<const pb::Certificate> certificates,
-                                      bool is_partial);
+                                      bool is_partial, std::string_view failure_code = {});
 
 // The content of the file of either description.
 std::string format_description_file(const nlohmann::json& description);

@@ -61,6 +61,8 @@ def assert_bounds_are_withdrawn(cluster: Cluster, run_id: str, directory: Path) 
     status = cluster.get_status(run_id)
     assert status["bounds_disproved_by"] == "error_bound_contradicted"
     assert status["error_bound"] == cluster.list_slices(run_id)[-1]["error_bound"] == NO_BOUND
+    runs = cluster.read_json("list", "--name", status["name"])["runs"]
+    assert [run["error_bound"] for run in runs if run["run_id"] == run_id] == [NO_BOUND]
     assert "disproves" in cluster.run("verify", run_id, "--partial", exit_code=1).stderr
     for options in ([], ["--chain"]):
         path = directory / "result.nc"

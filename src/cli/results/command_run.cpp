@@ -112,9 +112,9 @@ Result<json> fetch_command_result(std::span<const SavedResult> results,
       slices.push_back({&result.get_job().job, index, result.has_output(index)});
       slice_results.push_back(&result);
     }
-    earlier_runs.push_back(format_run_description(result.get_job().job, result.get_run().get_id(),
-                                                  list_certificates(result.get_slices()),
-                                                  result.is_partial()));
+    earlier_runs.push_back(format_run_description(
+        result.get_job().job, result.get_run().get_id(), list_certificates(result.get_slices()),
+        result.is_partial(), result.get_disproving_failure()));
   }
   json description = earlier_runs.back();
   earlier_runs.erase(earlier_runs.size() - 1);

@@ -189,11 +189,15 @@ Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read
 
   const StepSelection& selection = (*output)->get_steps();
   std::vector<CertifiedSlice> slices;
+  // The later runs rest on a disproved bound, even if they predate Job.unfinished_ancestors.
+  std::string failure_code;
   for (SavedResult& result : chain->results) {
+    if (failure_code.empty() && !result.check_bounds_hold())
+      failure_code = result.get_disproving_failure();
     const StepSelection steps = &result == &last ? selection : selection.select_in_earlier_run();
     RETURN_IF_ERROR(write_run(result, steps, static_cast<int>(slices.size()), **output));
     std::ranges::move(certify_slices(result.get_job().job, list_certificates(result.get_slices()),
-                                     last.get_job().get_problem(), result.get_disproving_failure()),
+                                     last.get_job().get_problem(), failure_code),
                       std::back_inserter(slices));
   }
   Result<nlohmann::json> summary = (*output)->finish(slices);
