@@ -148,7 +148,7 @@ Result<std::vector<SavedResult>> open_results(const RemoteRun& run, const ChainO
   RETURN_IF_ERROR(last);
   std::vector<SavedResult> results;
   results.push_back(*std::move(last));
-  while (!step_index || *step_index < results.back().get_job().get_problem().first_step_index()) {
+  while (!step_index || *step_index <= results.back().get_job().get_problem().first_step_index()) {
     auto predecessor = open_predecessor(results.back(), options, read_options);
     RETURN_IF_ERROR(predecessor);
     std::optional<SavedResult> result = *std::move(predecessor);
