@@ -18,6 +18,7 @@ readonly startup_timeout_s=300
 readonly connect_timeout_s=5
 readonly fetch_retry_delay_s=10
 readonly unreadable_failure_codes='error_bound_contradicted|nondeterministic_model|split_changes_result|input_lost|record_lost|duplicate_run|version_changed'
+readonly unknown_run_id=0000000000000000
 readonly outage_timeout_s=1000000 # Only the allocation's time limit discards the runs.
 
 mkdir -p "$output_directory/logs"
@@ -86,13 +87,36 @@ trap 'rm -rf "$cluster_directory" "$config_directory"; scancel --signal=TERM "$S
 
 # Nodes that join later still take solves.
 while true; do
-  alive_count=$(parareal cluster status 2> /dev/null | grep -cw alive) || true
-  ((alive_count < ${#hosts[@]})) || break
-  ((SECONDS <= straggler_timeout_s || 2 * alive_count <= ${#hosts[@]})) || break
+  nodes=$(parareal cluster status 2> /dev/null) || true
+  alive_count=$(echo "$nodes" | grep -cw alive) || true
+  joined_count=$(echo "$nodes" | grep -cwE 'alive|dead') || true
+  if ((2 * alive_count > ${#hosts[@]})); then
+    ((joined_count < ${#hosts[@]} && SECONDS <= straggler_timeout_s)) || break
+  fi
   if ((SECONDS > startup_timeout_s)); then
     echo "only $alive_count of ${#hosts[@]} nodes joined in $startup_timeout_s s; expected a" \
       "majority; see $output_directory/logs" >&2
     exit 3
+  fi
+  sleep 1
+done
+
+# While the cluster forms, its first few nodes are all needed to create a run, and equally to call
+# one unknown (exit code 2). No data exists yet, so the removal of a dead node loses nothing. The
+# second answer in a row follows the time in which the roster settles.
+answer_count=0
+while ((SECONDS <= startup_timeout_s)); do
+  exit_code=0
+  parareal status "$unknown_run_id" --retry-timeout 0 &> /dev/null || exit_code=$?
+  answer_count=$((exit_code == 2 ? answer_count + 1 : 0))
+  ((answer_count < 2)) || break
+  if ((answer_count == 0)); then
+    mapfile -t dead_names < <(parareal cluster status --retry-timeout 0 2> /dev/null |
+      awk '/ dead / && !/ removed / { print $1 }')
+    if ((${#dead_names[@]} > 0)); then
+      echo "removing ${dead_names[*]}, which failed while the cluster formed" >&2
+      parareal cluster remove "${dead_names[@]}" --retry-timeout 0 >&2 || true
+    fi
   fi
   sleep 1
 done

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <mutex>
 #include <random>
 
 #include "cli/support/console.h"
@@ -21,6 +22,8 @@ constexpr double kFailureMemoryS = 30;
 constexpr double kFirstConnectionTimeoutS = 1;
 constexpr int kAttemptCountBeforeBackoff = 3;
 constexpr auto kBackoff = 200ms;
+constexpr double kFirstRetryNoteDelayS = 10;
+constexpr double kRetryNoteIntervalS = 60;
 constexpr double kRecomputationTimeoutS = 86'400;
 
 ErrorCode get_error_code(long status_code) {
@@ -65,6 +68,17 @@ Error describe_exhaustion(const Error& last_error, double elapsed_s) {
                     elapsed_s, last_error.message);
 }
 
+// The requests of all threads share one note per interval.
+void print_retry_cause(const Error& error, double elapsed_s) {
+  static std::mutex mutex;
+  static std::optional<Stopwatch> time_since_note;
+  if (elapsed_s < kFirstRetryNoteDelayS) return;
+  const std::lock_guard lock(mutex);
+  if (time_since_note && time_since_note->get_elapsed_s() < kRetryNoteIntervalS) return;
+  time_since_note.emplace();
+  print_note(fmt::format("retrying after {:.0f} s: {}", elapsed_s, error.message));
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(ClientConfig config, double retry_timeout_s)
@@ -105,6 +119,7 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
       if (elapsed_s > (is_recomputing ? kRecomputationTimeoutS : get_retry_timeout_s())) {
         return describe_exhaustion(*error, elapsed_s);
       }
+      if (!is_recomputing) print_retry_cause(*error, elapsed_s);
       if (is_connected && ++connected_attempt_count >= kAttemptCountBeforeBackoff) {
         RETURN_IF_ERROR(sleep_interruptibly(kBackoff));
       }
