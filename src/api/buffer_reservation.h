@@ -1,4 +1,4 @@
-// One request's share of the memory that a server allows for request bodies.
+// One request's share of the memory that a server allows for one kind of buffer.
 #pragma once
 
 #include <cstdint>
@@ -10,22 +10,25 @@ namespace parareal::api {
 class BufferReservation {
  public:
   // `total_size_bytes` is the sum of the server's reservations, and outlives this one.
-  explicit BufferReservation(uint64_t& total_size_bytes) : total_size_bytes_(total_size_bytes) {}
+  explicit BufferReservation(uint64_t& total_size_bytes,
+                             uint64_t max_total_size_bytes = kMaxReservedBufferSizeBytes)
+      : total_size_bytes_(total_size_bytes), max_total_size_bytes_(max_total_size_bytes) {}
   BufferReservation(const BufferReservation&) = delete;
   BufferReservation& operator=(const BufferReservation&) = delete;
   ~BufferReservation() { total_size_bytes_ -= size_bytes_; }
 
-  // Returns whether the caller may hold a buffer of `size_bytes` until this object is destroyed.
+  // Returns whether the caller may hold `size_bytes` in all until this object is destroyed.
   [[nodiscard]] bool try_reserve(uint64_t size_bytes) {
-    if (size_bytes <= kMaxUnreservedBufferSizeBytes) return true;
-    if (total_size_bytes_ + size_bytes > kMaxReservedBufferSizeBytes) return false;
-    total_size_bytes_ += size_bytes;
-    size_bytes_ += size_bytes;
+    if (size_bytes <= kMaxUnreservedBufferSizeBytes || size_bytes <= size_bytes_) return true;
+    if (total_size_bytes_ + (size_bytes - size_bytes_) > max_total_size_bytes_) return false;
+    total_size_bytes_ += size_bytes - size_bytes_;
+    size_bytes_ = size_bytes;
     return true;
   }
 
  private:
   uint64_t& total_size_bytes_;
+  uint64_t max_total_size_bytes_;
   uint64_t size_bytes_ = 0;
 };
 

@@ -182,8 +182,17 @@ class Connection {
     }
     do {
       keeps_alive_ = false;
-      const std::optional<Response> response = co_await handle_request();
+      std::optional<Response> response = co_await handle_request();
       if (!response) co_return co_await close_output();
+      BufferReservation reservation(state_->reserved_response_size_bytes, kMaxResponseMemoryBytes);
+      // The response to a change is always sent.
+      if (!reservation.try_reserve(std::min(response->body.size(), kMaxResponseMemoryBytes)) &&
+          is_read_request_) {
+        response.emplace(make_error_response(
+            make_error(ErrorCode::kUnavailable,
+                       "this node has reached its limit of {} MiB for unsent responses",
+                       kMaxResponseMemoryBytes >> 20)));
+      }
       co_await write_response(*response);
       set_timeout(kKeepAliveTimeout);
     } while (keeps_alive_);
@@ -236,6 +245,7 @@ class Connection {
     const boost::system::error_code error = co_await read_header(parser);
     is_reading_header_ = false;
     omits_body_ = parser.get().method() == http::verb::head;
+    is_read_request_ = omits_body_ || parser.get().method() == http::verb::get;
     if (error == asio::error::eof || error == asio::error::operation_aborted) {
       co_return std::nullopt;
     }
@@ -382,8 +392,11 @@ class Connection {
     ++statistics.response_totals[response.status];
     const size_t size_bytes = response.blob ? response.blob->size_bytes : response.body.size();
     std::string text = format_response_header(response, size_bytes, keeps_alive_);
-    if (!omits_body_) text += response.body;
+    const std::string_view body = omits_body_ ? std::string_view() : response.body;
+    const std::string_view first_chunk = body.substr(0, kMaxUnreservedBufferSizeBytes);
+    text += first_chunk;
     co_await write_bytes(std::as_bytes(std::span(text)));
+    co_await write_bytes(std::as_bytes(std::span(body).subspan(first_chunk.size())));
     if (response.blob && !omits_body_) {
       co_await write_blob(*response.blob);
       statistics.downloaded_bytes_total += static_cast<int64_t>(size_bytes);
@@ -417,7 +430,8 @@ class Connection {
   boost::beast::flat_buffer buffer_{4 * kMaxHeaderSizeBytes};
   bool is_over_limit_;
   bool is_reading_header_ = false;
-  // Both describe the response to the current request.
+  // These describe the current request and its response.
+  bool is_read_request_ = false;
   bool keeps_alive_ = false;
   bool omits_body_ = false;
 };

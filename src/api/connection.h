@@ -14,7 +14,9 @@ struct ServerState {
   Service service;
   Router router;
   std::optional<boost::asio::ssl::context> tls_context;
-  uint64_t reserved_buffer_size_bytes = 0;  // The sum of all BufferReservations.
+  // The sums of the BufferReservations for request bodies and for responses.
+  uint64_t reserved_buffer_size_bytes = 0;
+  uint64_t reserved_response_size_bytes = 0;
 };
 
 // Serves requests in the background until the client closes `socket` or a timeout expires.

@@ -1,6 +1,7 @@
 // Submission and planning.
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "api/deadline_admission.h"
@@ -157,35 +158,75 @@ void submit_job(Service& service, const std::string& request_id, const pb::Job& 
                                         forward_errors<OptionalRun>(respond, handle_predecessor));
 }
 
-// Applies resolve_predecessor_slice to the jobs from `index` on.
-void resolve_predecessor_slices(Service& service, std::vector<pb::Job> jobs, size_t index,
-                                const Callback<std::vector<pb::Job>>& callback) {
-  while (index < jobs.size() && !jobs[index].has_predecessor_slice()) ++index;
-  if (index == jobs.size()) return callback(std::move(jobs));
-  const auto handle_job = [&service, jobs, index, callback](Result<pb::Job> job) {
-    if (!job) return callback(add_job_index(job.error(), index, jobs.size()));
-    std::vector<pb::Job> resolved_jobs = jobs;
-    resolved_jobs[index] = *std::move(job);
-    resolve_predecessor_slices(service, std::move(resolved_jobs), index + 1, callback);
-  };
-  resolve_predecessor_slice(service.backend, jobs[index], /*request_id=*/"", handle_job);
-}
+// Completes one job at a time, so that a plan holds only one complete job and one predecessor.
+class PlanValidation : public std::enable_shared_from_this<PlanValidation> {
+ public:
+  PlanValidation(Service& service, std::vector<pb::Job> jobs, const PlanOptions& options,
+                 const Responder& respond)
+      : service_(service),
+        jobs_(std::move(jobs)),
+        respond_(respond),
+        plan_(std::make_shared<Plan>(service, options, respond)) {}
 
-// Reads each of `run_ids`, and applies it to the jobs that continue it.
-void apply_predecessors(Service& service, std::set<std::string> run_ids, std::vector<pb::Job> jobs,
-                        const Callback<std::vector<pb::Job>>& callback) {
-  if (run_ids.empty()) return callback(std::move(jobs));
-  const std::string run_id = run_ids.extract(run_ids.begin()).value();
-  auto handle_run = [&service, run_id, run_ids = std::move(run_ids), jobs = std::move(jobs),
-                     callback](const Result<std::optional<pb::RunStatus>>& predecessor) mutable {
-    if (!predecessor) return callback(predecessor.error());
-    for (pb::Job& job : jobs) {
-      if (job.predecessor_run_id() == run_id) apply_predecessor(*predecessor, job);
-    }
-    apply_predecessors(service, std::move(run_ids), std::move(jobs), callback);
-  };
-  service.predecessors.read_predecessor(run_id, std::move(handle_run));
-}
+  void start_validation(const pb::ClusterStatus& cluster) {
+    for (const pb::MemberStatus& member : cluster.members())
+      store_names_.insert(member.store_names().begin(), member.store_names().end());
+    resolve_next_job();
+  }
+
+ private:
+  using OptionalRun = std::optional<pb::RunStatus>;
+
+  void resolve_next_job() {
+    if (job_index_ == jobs_.size()) return plan_->complete_plan();
+    pb::Job job = std::move(jobs_[job_index_]);
+    if (!job.has_predecessor_slice()) return read_predecessor(std::move(job));
+    resolve_predecessor_slice(
+        service_.backend, job, /*request_id=*/"",
+        std::bind_front(&PlanValidation::read_predecessor, shared_from_this()));
+  }
+
+  void read_predecessor(Result<pb::Job> job) {
+    if (!job) return refuse_job(job.error());
+    // The members of an ensemble are adjacent.
+    if (job->predecessor_run_id() == predecessor_id_) return validate_job(*std::move(job));
+    predecessor_id_ = job->predecessor_run_id();
+    const auto handle_run = [self = shared_from_this(), job = *std::move(job)](OptionalRun run) {
+      self->predecessor_ = std::move(run);
+      self->validate_job(job);
+    };
+    service_.predecessors.read_predecessor(predecessor_id_,
+                                           forward_errors<OptionalRun>(respond_, handle_run));
+  }
+
+  void validate_job(pb::Job job) {
+    apply_predecessor(predecessor_, job);
+    service_.validator.complete_jobs({std::move(job)},
+                                     std::bind_front(&PlanValidation::add_job, shared_from_this()));
+  }
+
+  void add_job(Result<std::vector<pb::Job>> jobs) {
+    if (!jobs) return refuse_job(jobs.error());
+    pb::Job& job = jobs->front();
+    Result<void> checked = consume_job_conditions(job);
+    if (checked) checked = check_store(store_names_, job);
+    if (checked) checked = plan_->add_job(std::move(job));
+    if (!checked) return refuse_job(checked.error());
+    ++job_index_;
+    resolve_next_job();
+  }
+
+  void refuse_job(const Error& error) { respond_(add_job_index(error, job_index_, jobs_.size())); }
+
+  Service& service_;
+  std::vector<pb::Job> jobs_;
+  const Responder respond_;
+  const std::shared_ptr<Plan> plan_;
+  std::set<std::string> store_names_;
+  size_t job_index_ = 0;
+  std::string predecessor_id_;
+  OptionalRun predecessor_;
+};
 
 std::vector<std::string> read_input_report(JsonReader& reader) {
   const json* report = reader.get_value("input_report");
@@ -341,36 +382,11 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 
-  using Jobs = std::vector<pb::Job>;
-  const auto handle_jobs = [&service, options, respond](Jobs jobs) {
-    for (size_t index = 0; index < jobs.size(); ++index) {
-      if (const Result<void> checked = consume_job_conditions(jobs[index]); !checked)
-        return respond(add_job_index(checked.error(), index, jobs.size()));
-    }
-    const auto check_stores = [&service, jobs = std::move(jobs), options,
-                               respond](const pb::ClusterStatus& cluster) {
-      std::set<std::string> store_names;
-      for (const pb::MemberStatus& member : cluster.members())
-        store_names.insert(member.store_names().begin(), member.store_names().end());
-      for (size_t index = 0; index < jobs.size(); ++index) {
-        if (const Result<void> checked = check_store(store_names, jobs[index]); !checked)
-          return respond(add_job_index(checked.error(), index, jobs.size()));
-      }
-      respond_with_plan(service.workload, jobs, options, respond);
-    };
-    get_cluster_status(service.backend, forward_errors<pb::ClusterStatus>(respond, check_stores));
-  };
-  const auto validate_jobs = [&service, respond, handle_jobs](Jobs jobs) {
-    service.validator.complete_jobs(std::move(jobs), forward_errors<Jobs>(respond, handle_jobs));
-  };
-  const auto read_predecessors = [&service, respond, validate_jobs](Jobs jobs) {
-    std::set<std::string> predecessor_ids;
-    for (const pb::Job& job : jobs) predecessor_ids.insert(job.predecessor_run_id());
-    apply_predecessors(service, std::move(predecessor_ids), std::move(jobs),
-                       forward_errors<Jobs>(respond, validate_jobs));
-  };
-  resolve_predecessor_slices(service, std::move(plan->jobs), /*index=*/0,
-                             forward_errors<Jobs>(respond, read_predecessors));
+  const auto validation =
+      std::make_shared<PlanValidation>(service, std::move(plan->jobs), options, respond);
+  get_cluster_status(service.backend,
+                     forward_errors<pb::ClusterStatus>(
+                         respond, std::bind_front(&PlanValidation::start_validation, validation)));
   return {};
 }
 

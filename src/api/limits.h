@@ -12,6 +12,10 @@ inline constexpr uint64_t kMaxJsonSizeBytes = 1 << 20;
 inline constexpr uint64_t kMaxPlanSizeBytes = 16 << 20;  // A plan has a whole night's jobs.
 // For the request bodies of all connections.
 inline constexpr uint64_t kMaxReservedBufferSizeBytes = 32 << 20;
+// For what all plans hold, for the logs that are being read, and for the responses being sent.
+inline constexpr uint64_t kMaxPlanMemoryBytes = 1 << 30;
+inline constexpr uint64_t kMaxLogReadMemoryBytes = 256 << 20;
+inline constexpr uint64_t kMaxResponseMemoryBytes = 256 << 20;
 // A buffer up to this size is not counted, so that an ordinary request is always served.
 inline constexpr uint64_t kMaxUnreservedBufferSizeBytes = 32 << 10;
 inline constexpr size_t kMaxRequestIdSizeBytes = 256;

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "api/buffer_reservation.h"
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/status_json.h"
@@ -20,6 +21,10 @@ using Clock = std::chrono::steady_clock;
 using Cursor = std::map<uint64_t, int64_t>;
 
 constexpr std::chrono::milliseconds kPollInterval{500};
+// Only a model that prints faster than a node reads can reach this limit.
+constexpr int64_t kMaxReadSizeBytes = 2 * kMaxRunLogSizeBytes;
+
+uint64_t total_read_size_bytes = 0;  // Of this process.
 
 std::string format_cursor(const Cursor& cursor) {
   std::string text;
@@ -113,14 +118,22 @@ class LogRead : public std::enable_shared_from_this<LogRead> {
       merged = std::move(chunk);
     }
     cursor_[compute_hash(name)] = answer->log_page().last_sequence_number();
-    // Only a model that prints faster than this reads can reach the limit.
-    if (answer->log_page().has_more() && size_bytes_ < 2 * kMaxRunLogSizeBytes)
-      return read_page(name);
+    if (answer->log_page().has_more() && size_bytes_ < kMaxReadSizeBytes && !is_refused_) {
+      // All at once, so that a read that has begun can end.
+      if (reservation_.try_reserve(kMaxReadSizeBytes)) return read_page(name);
+      is_refused_ = true;
+    }
     end_node();
   }
 
   void end_node() {
     if (--pending_count_ > 0) return;
+    if (is_refused_) {
+      return respond_(
+          make_error(ErrorCode::kUnavailable,
+                     "this node has reached its limit of {} concurrent reads of long logs",
+                     kMaxLogReadMemoryBytes / kMaxReadSizeBytes));
+    }
     if (!unanswered_names_.empty() &&
         std::ssize(unanswered_names_) == run_->record_holder_names_size()) {
       return respond_(make_error(ErrorCode::kUnavailable,
@@ -146,6 +159,8 @@ class LogRead : public std::enable_shared_from_this<LogRead> {
   std::vector<std::string> unanswered_names_;
   std::map<std::tuple<int, int64_t, uint64_t, int64_t>, pb::LogChunk> chunks_;
   int64_t size_bytes_ = 0;
+  BufferReservation reservation_{total_read_size_bytes, kMaxLogReadMemoryBytes};
+  bool is_refused_ = false;
 };
 
 }  // namespace

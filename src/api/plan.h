@@ -1,8 +1,12 @@
 // The answer to POST /v1/plan.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <vector>
 
+#include "api/buffer_reservation.h"
+#include "api/endpoints.h"
 #include "api/message.h"
 #include "api/workload.h"
 #include "job/json_reader.h"
@@ -20,8 +24,42 @@ struct PlanOptions {
 // Reads the optional key deadline_at_ms.
 std::optional<int64_t> read_deadline_ms(JsonReader& reader);
 
-// `jobs` is not empty, and their problems are complete.
-void respond_with_plan(Workload& workload, const std::vector<pb::Job>& jobs,
-                       const PlanOptions& options, const Responder& respond);
+// Keeps only its entry in the response and its forecast input of each job, since a complete job has
+// arrays per slice, part and bundled file.
+class Plan : public std::enable_shared_from_this<Plan> {
+ public:
+  Plan(Service& service, PlanOptions options, Responder respond);
+
+  // The problem of `job` is complete. Fails with kResourceExhausted if this plan exceeds
+  // kMaxPlanMemoryBytes, and with kUnavailable if it does so together with other plans.
+  Result<void> add_job(pb::Job job);
+  // Samples the solvers, predicts the finish times and responds. Requires a job.
+  void complete_plan();
+
+ private:
+  void count_blob_copies(pb::Job job);
+  int64_t estimate_blob_bytes(int node_count) const;
+  void apply_samples(const SolverSampler::Samples& samples);
+  void predict_finish_times();
+  // Adds the forecast to the entries from `index` on, in several handlers of the event loop.
+  void complete_entries(size_t index);
+  void complete_entry(size_t index);
+  void send_response();
+
+  Service& service_;
+  const PlanOptions options_;
+  const Responder respond_;
+  uint64_t size_bytes_ = 0;  // An estimate of this plan's memory at its response.
+  BufferReservation reservation_;
+  SampleSelection sample_selection_;
+  std::map<std::pair<Digest, int64_t>, int> blob_copy_counts_;  // By digest and size.
+  int64_t state_storage_bytes_ = 0;
+  // These have one element per job.
+  std::vector<ForecastInput> inputs_;
+  nlohmann::json entries_ = nlohmann::json::array();
+  SolverSampler::Samples samples_;  // Empty if none was requested.
+  WorkloadForecast forecast_;
+  bool is_measured_ = false;  // Of all jobs, since each one's finish depends on the work of all.
+};
 
 }  // namespace parareal::api

@@ -8,6 +8,9 @@
 namespace parareal::api {
 namespace {
 
+// Each part repeats the name.
+constexpr size_t kMaxSeriesNameSizeBytes = 200;
+
 class PartResolution : public std::enable_shared_from_this<PartResolution> {
  public:
   PartResolution(Backend& backend, pb::Job job, Callback<pb::Job> callback)
@@ -36,6 +39,13 @@ class PartResolution : public std::enable_shared_from_this<PartResolution> {
     const auto& inputs = job_.problem().model().inputs();
     while (input_index < inputs.size() && !inputs[input_index].is_series()) ++input_index;
     if (input_index == inputs.size()) return callback_(std::move(job_));
+    if (const std::string& name = inputs[input_index].name();
+        name.size() > kMaxSeriesNameSizeBytes) {
+      return callback_(
+          make_error(ErrorCode::kInvalidArgument,
+                     "the name model.inputs.{:.40}... has size_bytes={}; expected at most {}", name,
+                     name.size(), kMaxSeriesNameSizeBytes));
+    }
     read_upload(backend_, inputs[input_index].blob().digest(), kMaxManifestSizeBytes,
                 "model.inputs." + inputs[input_index].name(),
                 std::bind_front(&PartResolution::add_series, shared_from_this(), input_index));

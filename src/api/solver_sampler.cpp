@@ -36,6 +36,17 @@ Digest compute_cost_key(const pb::Job& job) {
 
 }  // namespace
 
+bool SampleSelection::add_job(const pb::Job& job) {
+  const auto [entry, is_new] = sample_indexes.try_emplace(format_solver_key(job.problem()));
+  const bool is_sampled = is_new || uses.size() < kMaxSeparateSampleCount;
+  if (is_sampled) {
+    entry->second = sampled_jobs.size();
+    sampled_jobs.push_back(job);
+  }
+  uses.emplace_back(entry->second, job.step_cost_us());
+  return is_sampled;
+}
+
 void SolverSampler::share_sample(const pb::Job& job, std::function<void()> callback) {
   const auto now = std::chrono::steady_clock::now();
   std::erase_if(shared_samples_, [&](const auto& entry) {
@@ -61,28 +72,18 @@ std::optional<SolverSample> SolverSampler::find_shared_sample(const pb::Job& job
   return charge_sample(*entry->second.sample, job.step_cost_us());
 }
 
-void SolverSampler::sample_jobs(std::span<const pb::Job> jobs,
+void SolverSampler::sample_jobs(SampleSelection selection,
                                 std::function<void(const Samples&)> callback) {
-  std::vector<pb::Job> sampled_jobs;
-  std::map<std::string, size_t> sample_indexes;
-  std::vector<std::pair<size_t, double>> uses;  // For each job, its sample's index and its cost.
-  for (const pb::Job& job : jobs) {
-    const auto [entry, is_new] = sample_indexes.try_emplace(format_solver_key(job.problem()));
-    if (is_new || uses.size() < kMaxSeparateSampleCount) {
-      entry->second = sampled_jobs.size();
-      sampled_jobs.push_back(job);
-    }
-    uses.emplace_back(entry->second, job.step_cost_us());
-  }
-  enqueue_jobs(std::move(sampled_jobs), [this, uses = std::move(uses),
-                                         callback = std::move(callback)](const Samples& samples) {
-    Samples results;
-    for (const auto& [index, step_cost_us] : uses) {
-      Result<SolverSample>& result = results.emplace_back(samples[index]);
-      if (result) *result = charge_sample(*result, step_cost_us);
-    }
-    callback(results);
-  });
+  enqueue_jobs(std::move(selection.sampled_jobs),
+               [this, uses = std::move(selection.uses),
+                callback = std::move(callback)](const Samples& samples) {
+                 Samples results;
+                 for (const auto& [index, step_cost_us] : uses) {
+                   Result<SolverSample>& result = results.emplace_back(samples[index]);
+                   if (result) *result = charge_sample(*result, step_cost_us);
+                 }
+                 callback(results);
+               });
 }
 
 SolverSample SolverSampler::charge_sample(SolverSample sample, double step_cost_us) const {

@@ -5,12 +5,24 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <span>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "api/backend.h"
 
 namespace parareal::api {
+
+// The jobs of a plan that are sampled. In a long plan, the later jobs with the same solvers and
+// state size share a sample.
+struct SampleSelection {
+  // The problem of `job` is complete. Returns whether the selection keeps a copy of it.
+  bool add_job(const pb::Job& job);
+
+  std::vector<pb::Job> sampled_jobs;
+  std::map<std::string, size_t> sample_indexes;
+  std::vector<std::pair<size_t, double>> uses;  // For each job, its sample's index and its cost.
+};
 
 // Takes one sample at a time, so that samples neither disturb each other nor block submissions.
 // A sample is charged with its job's artificial cost, as a task on this node would be.
@@ -20,9 +32,8 @@ class SolverSampler {
 
   explicit SolverSampler(Backend& backend) : backend_(backend) {}
 
-  // `jobs` is not empty, and their problems are complete. `callback` gets one result for each.
-  // In a long batch, the later jobs with the same solvers and state size share a sample.
-  void sample_jobs(std::span<const pb::Job> jobs, std::function<void(const Samples&)> callback);
+  // `selection` is not empty. `callback` gets one result for each job that was added to it.
+  void sample_jobs(SampleSelection selection, std::function<void(const Samples&)> callback);
 
   // Samples `job` unless one whose steps should cost the same has recently been sampled, such as
   // another member of its ensemble. Calls `callback` once find_shared_sample knows the outcome.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <string_view>
+#include <unordered_map>
 
 #include "forecast/queue_delays.h"
 #include "forecast/run_groups.h"
@@ -32,13 +34,21 @@ void assign_shares(const std::vector<RunModel*>& runs, int slot_count, double ti
   for (size_t index = 0; index < runs.size(); ++index) runs[index]->set_share(shares[index]);
 }
 
-std::optional<size_t> find_predecessor_index(std::span<const ForecastInput> inputs,
-                                             const ForecastInput& input) {
-  if (!input.job.awaits_predecessor()) return std::nullopt;
-  const auto entry =
-      std::ranges::find(inputs, input.job.predecessor_run_id(), &ForecastInput::run_id);
-  if (entry == inputs.end()) return std::nullopt;
-  return entry - inputs.begin();
+// For each input, the index of the one that it awaits.
+using PredecessorIndexes = std::vector<std::optional<size_t>>;
+
+PredecessorIndexes find_predecessor_indexes(std::span<const ForecastInput> inputs) {
+  std::unordered_map<std::string_view, size_t> indexes_by_run_id;
+  for (size_t index = 0; index < inputs.size(); ++index)
+    indexes_by_run_id.try_emplace(inputs[index].run_id, index);
+  PredecessorIndexes predecessor_indexes(inputs.size());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const pb::Job& job = inputs[index].job;
+    const auto entry = indexes_by_run_id.find(job.predecessor_run_id());
+    if (job.awaits_predecessor() && entry != indexes_by_run_id.end())
+      predecessor_indexes[index] = entry->second;
+  }
+  return predecessor_indexes;
 }
 
 // Infinite while the predecessor has work.
@@ -51,9 +61,7 @@ double get_start_time_s(std::span<const RunModel> models, std::optional<size_t> 
 // Advances the models at `indexes` until they have no work.
 void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> models,
                  std::span<const size_t> indexes, int slot_count) {
-  std::vector<std::optional<size_t>> predecessor_indexes(inputs.size());
-  for (const size_t index : indexes)
-    predecessor_indexes[index] = find_predecessor_index(inputs, inputs[index]);
+  const PredecessorIndexes predecessor_indexes = find_predecessor_indexes(inputs);
   double time_s = 0;
   while (true) {
     std::vector<RunModel*> runs;
@@ -105,8 +113,9 @@ std::vector<double> compute_finish_times_s(std::span<const ForecastInput> inputs
 }
 
 // From the step time of `input` or of its nearest predecessor that has one; otherwise 0.
-double estimate_inherited_solve_s(std::span<const ForecastInput> inputs, const ForecastInput& input,
-                                  const CostSnapshot& costs) {
+double estimate_inherited_solve_s(std::span<const ForecastInput> inputs,
+                                  const PredecessorIndexes& predecessor_indexes,
+                                  const ForecastInput& input, const CostSnapshot& costs) {
   const auto get_steps_per_slice = [](const ForecastInput& run) {
     return static_cast<double>(run.job.problem().step_count()) / run.job.problem().slice_count();
   };
@@ -114,7 +123,7 @@ double estimate_inherited_solve_s(std::span<const ForecastInput> inputs, const F
   for (size_t depth = 0; depth < inputs.size(); ++depth) {
     if (const double solve_s = estimate_fine_solve_s(*source, costs); solve_s > 0)
       return solve_s * (get_steps_per_slice(input) / get_steps_per_slice(*source));
-    const std::optional<size_t> index = find_predecessor_index(inputs, *source);
+    const std::optional<size_t> index = predecessor_indexes[source - inputs.data()];
     if (!index) break;
     source = &inputs[*index];
   }
@@ -160,11 +169,13 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                                           int solve_slot_count, const CostSnapshot& costs,
                                           int storage_node_count) {
   const double mean_solve_s = compute_mean_fine_solve_s(inputs, costs);
+  const PredecessorIndexes predecessor_indexes = find_predecessor_indexes(inputs);
   std::vector<RunForecast> forecasts;
   std::vector<RunModel> models;
   for (const ForecastInput& input : inputs) {
     const pb::Problem& problem = input.job.problem();
-    const double measured_solve_s = estimate_inherited_solve_s(inputs, input, costs);
+    const double measured_solve_s =
+        estimate_inherited_solve_s(inputs, predecessor_indexes, input, costs);
     const double solve_s = measured_solve_s > 0 ? measured_solve_s : mean_solve_s;
     const double accepted_share = static_cast<double>(input.accepted_count) / problem.slice_count();
     models.emplace_back(input, costs, solve_s);

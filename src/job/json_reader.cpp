@@ -197,15 +197,19 @@ JsonReader JsonReader::get_element(const std::string& key, int index, const json
 }
 
 const json* JsonReader::get_value(const std::string& key) {
-  if (std::ranges::count(read_keys_, key) == 0) read_keys_.push_back(key);
+  // A longer list may repeat keys, so that reading a large table takes linear time.
+  constexpr size_t kMaxSearchedKeyCount = 128;
+  if (read_keys_.size() > kMaxSearchedKeyCount || std::ranges::count(read_keys_, key) == 0)
+    read_keys_.push_back(key);
   const auto member = object_->find(key);
   return member == object_->end() ? nullptr : &*member;
 }
 
 std::vector<std::string> JsonReader::get_unread_keys() const {
   std::vector<std::string> keys;
+  const std::set<std::string_view> read_keys(read_keys_.begin(), read_keys_.end());
   for (const auto& member : object_->items()) {
-    if (std::ranges::count(read_keys_, member.key()) == 0) keys.push_back(member.key());
+    if (!read_keys.contains(member.key())) keys.push_back(member.key());
   }
   return keys;
 }

@@ -42,16 +42,26 @@ struct Batch {
   }
 };
 
-// Returns the entries of the [model] table of one variant that another variant does not share.
-json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
-  json table = ensemble.variants[variant_index].value("model", json());
-  if (!table.is_object()) return json::object();
-  std::erase_if(table.get_ref<json::object_t&>(), [&](const auto& entry) {
+// Returns the keys of the [model] table whose values all variants share.
+std::vector<std::string> list_shared_keys(const Ensemble& ensemble) {
+  std::vector<std::string> keys;
+  const json table = ensemble.variants.front().value("model", json());
+  if (!table.is_object()) return keys;
+  for (const auto& entry : table.get_ref<const json::object_t&>()) {
     const json::json_pointer pointer = json::json_pointer("/model") / entry.first;
-    return std::ranges::all_of(ensemble.variants, [&](const json& variant) {
+    const auto has_same_value = [&](const json& variant) {
       return variant.contains(pointer) && variant[pointer] == entry.second;
-    });
-  });
+    };
+    if (std::ranges::all_of(ensemble.variants, has_same_value)) keys.push_back(entry.first);
+  }
+  return keys;
+}
+
+// Returns the entries of the [model] table of `variant` that another variant does not share.
+json select_varied_keys(const json& variant, const std::vector<std::string>& shared_keys) {
+  json table = variant.value("model", json());
+  if (!table.is_object()) return json::object();
+  for (const std::string& key : shared_keys) table.erase(key);
   return table;
 }
 
@@ -88,6 +98,7 @@ int choose_thread_count(const std::vector<LoadedJob>& jobs) {
 Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_index,
                                             int end_index, const fs::path& path, Batch& batch) {
   const size_t variant_count = ensemble.variants.size();
+  const std::vector<std::string> shared_keys = list_shared_keys(ensemble);
   std::map<size_t, LoadedJob> variant_jobs;
   std::vector<LoadedJob> members;
   for (int index = first_index; index < end_index; ++index) {
@@ -98,7 +109,7 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     if (is_new) {
       const Result<void> loaded =
           load_document(ensemble.variants[variant_index], path, batch, members.size(), job,
-                        select_varied_keys(ensemble, variant_index));
+                        select_varied_keys(ensemble.variants[variant_index], shared_keys));
       if (!loaded) return job.attribute_error(loaded.error());
     }
     members.emplace_back(job).job.set_name(fmt::format("{}-{:03}", job.job.name(), index));

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "protocol/core/environment.h"
 #include "protocol/core/failure.h"
 #include "protocol/record/proposal.h"
 
@@ -9,6 +10,8 @@ namespace parareal {
 namespace {
 
 constexpr int kMaxProposalCount = 3;
+// A change sends the register twice in one message, and may enlarge it.
+constexpr size_t kMaxCreatedRegisterSizeBytes = kMaxMessageSizeBytes / 3;
 
 class RecordCreation : public std::enable_shared_from_this<RecordCreation> {
  public:
@@ -63,6 +66,14 @@ class RecordCreation : public std::enable_shared_from_this<RecordCreation> {
 
 void create_record(NodeContext& context, pb::Register value, pb::ClientRequest request,
                    Callback handle_abort, ResponseHandler handler) {
+  if (const size_t size_bytes = value.ByteSizeLong(); size_bytes > kMaxCreatedRegisterSizeBytes) {
+    handle_abort();
+    return handler(make_error_response(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the record of run_id={} would have size_bytes={}; expected at most {}: use "
+                   "shorter names, or fewer keys, parts or files",
+                   value.summary().run_id(), size_bytes, kMaxCreatedRegisterSizeBytes)));
+  }
   std::make_shared<RecordCreation>(context, std::move(value), std::move(request),
                                    std::move(handle_abort), std::move(handler))
       ->propose(/*round=*/1);

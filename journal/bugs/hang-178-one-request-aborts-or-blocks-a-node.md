@@ -1,0 +1,19 @@
+# One request aborts or blocks a node, or stores a run that cannot end
+
+**Found by** an independent test of limits and stress, run by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A series with a name of 200,000 bytes aborted the node | Each part repeats the name | Validation limits it to 200 bytes. Parsing does not, so stored jobs still open |
+| A run with a register of 10 MB could neither end nor be deleted | A change sends the register twice in a message of at most 16 MiB | `create_record` refuses a register above a third of that |
+| A table of 500,000 amplitudes blocked the node for minutes | `JsonReader` searched a vector for each key | It reads any table in linear time |
+| 300 concurrent reads of a log aborted the node | Only request bodies counted against a limit | Reads of long logs, and all unsent responses, have a `BufferReservation`. A large body is no longer copied |
+
+**Remains.** A register of 8 to 16 MiB that release 0.5.0 stored still cannot change. The acceptors adopt the `base` of a vote request, so it
+cannot simply omit the definition. A change that enlarges a register is not limited.
+
+**Rejected.** One page per log response: existing clients would take it for the whole log.
+
+**Cost.** Beyond 16 concurrent reads of long logs, or 256 MiB of unsent responses, a node answers reads with 503.
+
+**Test.** `tests/api/test_request_limits.py` and `src/protocol/requests/record_creation_test.cpp`.
