@@ -61,6 +61,10 @@ class FakeBackend final : public Backend {
     return std::unique_ptr<BlobUpload>(std::make_unique<Upload>(*this, digest));
   }
 
+  int64_t get_received_size_bytes(const Digest& /*digest*/) const override {
+    return received_size_bytes;
+  }
+
   void read_blob(const Digest& digest, size_t maximum_size_bytes,
                  Callback<BlobContent> callback) override {
     if (corrupt_read_count-- > 0) return callback(Error{ErrorCode::kDataLoss, "corrupt blob"});
@@ -84,6 +88,7 @@ class FakeBackend final : public Backend {
   bool defers_requests = false;
   bool defers_validations = false;
   int corrupt_read_count = 0;
+  int64_t received_size_bytes = 0;
   std::function<pb::ClientResponse(const pb::ClientRequest&)> answer_request =
       [](const pb::ClientRequest&) { return pb::ClientResponse(); };
   std::vector<pb::ClientRequest> requests;

@@ -1,6 +1,8 @@
 #include "daemon/continuation_starter.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "api/predecessor.h"
 #include "job/given_keys.h"
@@ -14,8 +16,8 @@ namespace parareal {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{250};
-// A transfer may outlast one attempt, but a node with a faulty disk never finishes it.
-constexpr int kMaxFetchAttemptCount = 3;
+// A transfer may outlast any number of attempts, but a node with a faulty disk never advances it.
+constexpr int kMaxStalledAttemptCount = 3;
 
 // The job that a client would submit now that `predecessor` is complete.
 Result<pb::Job> resolve_initial_state(pb::Job job, const pb::RunStatus& predecessor) {
@@ -39,6 +41,10 @@ void copy_release_fields(const pb::Problem& queued_problem, pb::Problem& problem
 ContinuationStarter::ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend)
     : timer_(event_loop), backend_(backend) {
   schedule_poll();
+}
+
+bool ContinuationStarter::is_starting_model() const {
+  return !std::ranges::includes(declined_run_ids_, validating_run_ids_);
 }
 
 void ContinuationStarter::schedule_poll() {
@@ -66,7 +72,7 @@ void ContinuationStarter::read_run(const std::string& run_id) {
   request.mutable_get_run()->set_include_job(true);
   backend_.send_request(request, [this, run_id](const pb::ClientResponse& response) {
     if (response.run().is_queued()) return read_predecessor(response.run());
-    fetch_attempt_counts_.erase(run_id);
+    fetch_progress_.erase(run_id);
     end_attempt(run_id);
   });
 }
@@ -136,23 +142,37 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
 void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
                                        int input_index) {
   const auto& inputs = job.problem().model().inputs();
-  if (input_index == inputs.size())
+  if (input_index == inputs.size()) {
+    validating_run_ids_.insert(run_id);
     return job.has_predecessor_perturbation() ? perturb_state(run_id, job)
                                               : validate_job(run_id, job);
+  }
   const pb::ModelInput& input = inputs[input_index];
   pb::ClientRequest request;
   pb::ClientRequest::FetchBlob& fetch = *request.mutable_fetch_blob();
   fetch.set_run_id(input.name() == kInitialStateInputName ? job.predecessor_run_id() : run_id);
   fetch.set_digest(input.blob().digest());
   fetch.set_is_retained(true);
-  backend_.send_request(request,
-                        [this, run_id, job, input_index](const pb::ClientResponse& response) {
-                          if (response.error_code() == 0)
-                            return fetch_inputs(run_id, job, input_index + 1);
-                          if (++fetch_attempt_counts_[run_id] < kMaxFetchAttemptCount)
-                            return end_attempt(run_id);
-                          decline_run(run_id, {ErrorCode::kUnavailable, response.error_message()});
-                        });
+  backend_.send_request(
+      request, [this, run_id, job, input_index](const pb::ClientResponse& response) {
+        if (response.error_code() == 0) return fetch_inputs(run_id, job, input_index + 1);
+        handle_fetch_error(run_id, input_index,
+                           job.problem().model().inputs(input_index).blob().digest(),
+                           response.error_message());
+      });
+}
+
+void ContinuationStarter::handle_fetch_error(const std::string& run_id, int input_index,
+                                             const Digest& digest, const std::string& message) {
+  FetchProgress& progress = fetch_progress_[run_id];
+  const int64_t received_size_bytes = backend_.get_received_size_bytes(digest);
+  if (std::pair(input_index, received_size_bytes) >
+      std::pair(progress.input_index, progress.received_size_bytes)) {
+    progress = {.input_index = input_index, .received_size_bytes = received_size_bytes};
+  } else if (++progress.stalled_attempt_count >= kMaxStalledAttemptCount) {
+    return decline_run(run_id, {ErrorCode::kUnavailable, message});
+  }
+  end_attempt(run_id);
 }
 
 // Gives the job that a client would submit with [ensemble.perturbation] now.
@@ -210,6 +230,7 @@ void ContinuationStarter::handle_validation(const std::string& run_id, pb::Job j
 }
 
 void ContinuationStarter::decline_run(const std::string& run_id, const Error& error) {
+  if (validating_run_ids_.contains(run_id)) declined_run_ids_.insert(run_id);
   pb::ClientRequest request;
   // A job whose workers are killed on every node must not stay queued.
   if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted ||
@@ -229,7 +250,7 @@ void ContinuationStarter::fail_run(const std::string& run_id, const std::string&
 }
 
 void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientRequest request) {
-  fetch_attempt_counts_.erase(run_id);
+  fetch_progress_.erase(run_id);
   request.mutable_dequeue_run()->set_run_id(run_id);
   backend_.send_request(request,
                         [this, run_id](const pb::ClientResponse&) { end_attempt(run_id); });
@@ -237,6 +258,7 @@ void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientReque
 
 void ContinuationStarter::end_attempt(const std::string& run_id) {
   attempted_run_ids_.erase(run_id);
+  validating_run_ids_.erase(run_id);
 }
 
 }  // namespace parareal

@@ -19,9 +19,19 @@ class ContinuationStarter {
  public:
   ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend);
 
+  // Whether a worker is starting the model of a run that this node has not failed to start before.
+  bool is_starting_model() const;
+
  private:
   void schedule_poll();
   void poll_start_requests();
+
+  // The furthest point that the attempts at one run have reached in its inputs.
+  struct FetchProgress {
+    int input_index = 0;
+    int64_t received_size_bytes = 0;
+    int stalled_attempt_count = 0;
+  };
 
   // The steps of an attempt, in order.
   void read_run(const std::string& run_id);
@@ -29,6 +39,8 @@ class ContinuationStarter {
   void handle_predecessor(const pb::RunStatus& run, const pb::ClientResponse& response);
   void resolve_job(const pb::RunStatus& run, const Result<pb::RunStatus>& predecessor);
   void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
+  void handle_fetch_error(const std::string& run_id, int input_index, const Digest& digest,
+                          const std::string& message);
   void perturb_state(const std::string& run_id, const pb::Job& job);
   void validate_job(const std::string& run_id, const pb::Job& job,
                     const pb::StateExtent& extent = {});
@@ -44,7 +56,9 @@ class ContinuationStarter {
   api::JobValidator validator_{backend_};
   api::PredecessorReader predecessors_{backend_};
   std::set<std::string> attempted_run_ids_;
-  std::map<std::string, int> fetch_attempt_counts_;  // By run ID.
+  std::set<std::string> validating_run_ids_;
+  std::set<std::string> declined_run_ids_;
+  std::map<std::string, FetchProgress> fetch_progress_;  // By run ID.
 };
 
 }  // namespace parareal

@@ -375,9 +375,14 @@ class Daemon {
       return host_->get_trace().get_busy_seconds() +
              host_->get_gang_statistics().reserved_seconds_total;
     };
+    auto poll_other_work = [this, chunk_count = int64_t{0}]() mutable {
+      const int64_t count = link_context_->statistics.written_chunk_total;
+      return std::exchange(chunk_count, count) != count ||
+             continuation_starter_->is_starting_model();
+    };
     idle_monitor_.emplace(event_loop_,
                           std::chrono::milliseconds(std::llround(1e3 * config_.idle_timeout_s)),
-                          get_slot_time_s, [this] {
+                          get_slot_time_s, poll_other_work, [this] {
                             begin_handover(fmt::format("stopping: no work for idle_timeout_s={}",
                                                        config_.idle_timeout_s));
                           });

@@ -38,8 +38,9 @@ asio::awaitable<void> read_encoded_chunk(TlsStream& stream, std::span<char> enco
 }
 
 // Reads the content to its end even if `blob` is null or fails, so the connection stays usable.
-asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& offer,
-                                           IncomingBlob* blob, int64_t first_offset_bytes = 0) {
+asio::awaitable<Result<void>> read_content(LinkContext& context, TlsStream& stream,
+                                           const BlobOffer& offer, IncomingBlob* blob,
+                                           int64_t first_offset_bytes = 0) {
   size_t size_bytes = offer.size_bytes - first_offset_bytes;
   const bool is_encoded = !offer.is_inline();
   std::vector<char> encoding_buffer(is_encoded ? get_encoding_buffer_size(kBlobChunkSizeBytes) : 0);
@@ -55,6 +56,7 @@ asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& o
     }
     const int64_t offset_bytes = offer.size_bytes - static_cast<int64_t>(size_bytes);
     if (blob != nullptr && outcome) outcome = blob->write_chunk(offset_bytes, std::as_bytes(chunk));
+    context.statistics.written_chunk_total += blob != nullptr && outcome;
     size_bytes -= chunk.size();
     // A read of buffered input does not yield, and one transfer must not starve the others.
     if (size_bytes > 0) co_await asio::post(asio::use_awaitable);
@@ -84,18 +86,19 @@ asio::awaitable<Result<BlobHandle>> receive_blob(LinkContext& context, TlsStream
   // Reading a large copy would delay every other transfer. Each use of it verifies it.
   if (BlobHandle blob = context.store.find(offer.digest);
       blob && (is_large_blob(blob->size_bytes) || context.store.verify(blob))) {
-    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
+    if (offer.is_inline()) std::ignore = co_await read_content(context, stream, offer, nullptr);
     co_return blob;
   }
   const auto blob = context.store.get_incoming_blobs().open_blob(offer.digest, offer.size_bytes);
   if (!blob) {
-    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
+    if (offer.is_inline()) std::ignore = co_await read_content(context, stream, offer, nullptr);
     co_return blob.error();
   }
   int64_t offset_bytes = 0;
   if (!offer.is_inline()) offset_bytes = co_await request_content(stream, offer, **blob);
   context.statistics.resumed_bytes_total += offset_bytes;
-  const Result<void> outcome = co_await read_content(stream, offer, blob->get(), offset_bytes);
+  const Result<void> outcome =
+      co_await read_content(context, stream, offer, blob->get(), offset_bytes);
   if (!outcome) co_return outcome.error();
   context.statistics.received.record_transfer(offer.size_bytes - offset_bytes,
                                               TlsStream::Clock::now() - start_time);

@@ -63,6 +63,7 @@ struct TransportStatistics {
   TransferStatistics received;
   std::atomic<int64_t> sent_blob_encoded_bytes_total = 0;
   std::atomic<int64_t> resumed_bytes_total = 0;  // Kept from interrupted transfers to this node.
+  std::atomic<int64_t> written_chunk_total = 0;  // Of incoming blobs, complete or not.
   std::atomic<int64_t> sent_message_total = 0;
   std::atomic<int64_t> sent_message_bytes_total = 0;
   std::atomic<int64_t> received_message_total = 0;

@@ -121,7 +121,8 @@ void BlobTable::touch(const Digest& digest) {
 }
 
 void BlobTable::retain_upload(const Digest& digest) {
-  if (contains(digest)) uploads_[digest] = {context_.runtime.get_time() + kUploadLifetime, ""};
+  if (contains(digest) || watchers_.contains(digest))
+    uploads_[digest] = {context_.runtime.get_time() + kUploadLifetime, ""};
 }
 
 void BlobTable::consume_upload(const std::string& run_id, const Digest& digest) {

@@ -43,8 +43,8 @@ class BlobTable {
   void add_to_cache(const Digest& digest) { cached_digests_.insert(digest); }
   void remove_from_cache(const Digest& digest);
   bool is_cached(const Digest& digest) const { return cached_digests_.contains(digest); }
-  // Keeps a blob, if present, as a client's upload: for kUploadLifetime from now, or until the
-  // deletion of a run that consumes it after this call.
+  // Keeps a blob, if present or being fetched, as a client's upload: for kUploadLifetime from now,
+  // or until the deletion of a run that consumes it after this call.
   void retain_upload(const Digest& digest);
   void consume_upload(const std::string& run_id, const Digest& digest);
   void release_upload(const Digest& digest) { uploads_.erase(digest); }

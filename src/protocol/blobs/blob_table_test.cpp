@@ -39,6 +39,21 @@ TEST_P(ReplacedBlobTest, BecomesDurableAlthoughTheSyncOfTheOldFileNeverEnds) {
 
 INSTANTIATE_TEST_SUITE_P(BlobTable, ReplacedBlobTest, testing::Bool());
 
+TEST(BlobTableTest, BlobThatArrivesAfterItsRetentionIsKept) {
+  TestCluster test(1, 1);
+  BlobTable blobs(test.context, {});
+  DeferredCall call(test.context.runtime, [] {});
+  const Digest digest = compute_digest(std::string_view("state"));
+  blobs.watch(digest, call);
+  blobs.retain_upload(digest);
+  test.advance_time({100});
+  blobs.remove_expired_blobs();
+  blobs.handle_added(digest);
+  test.advance_time({100});
+  blobs.remove_expired_blobs();
+  EXPECT_TRUE(blobs.contains(digest));
+}
+
 TEST(BlobTableTest, PackedPinsAreLoadedLikeTheirRows) {
   const std::string run_id = "0123456789abcdef";
   StoredState state;
