@@ -1,7 +1,7 @@
 #include "protocol/node.h"
 
-#include "common/limits.h"
 #include "common/run_id.h"
+#include "protocol/blobs/free_space_publisher.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
@@ -21,12 +21,6 @@
 
 namespace parareal {
 namespace {
-
-// A node takes no new work below this many states of free space, and takes it again at twice that.
-constexpr int64_t kReservedStateCount = 4;
-constexpr int64_t kMinReservedBytes = 64 << 10;
-// The minimum interval between roster updates for free space that has less than doubled.
-constexpr Intervals kFreeSpacePeriod{10};
 
 // A compute node takes nothing but cached blobs from its disk.
 StoredState extract_cache(const StoredState& stored_state) {
@@ -60,7 +54,7 @@ struct Node::Components {
         gossip(context, stored_state, neighbours, loads),
         copies(context, blobs, exchange, runs, scheduler),
         self_tester(context, runs, scheduler),
-        slices({context, blobs, exchange, executor}, runs, stored_state),
+        slices({context, blobs, exchange, executor, claimed_states}, runs, stored_state),
         queue(context),
         records(context, blobs, runs, copies, queue, stored_state),
         handover(context, neighbours, records),
@@ -124,7 +118,7 @@ struct Node::Components {
     loads.record_unreachable_names(context.messenger.list_relayed_peers());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) blobs.revoke_confirmations();
-    update_disk_full();
+    free_space.update_entry(runs.get_state_sizes());
   }
 
   // The outcome is irrelevant: a submission that times out may still create its run.
@@ -137,30 +131,6 @@ struct Node::Components {
     for (const JobBlob& entry : list_job_blobs(extract_stored_job(request))) {
       const Digest& digest = entry.blob.digest();
       if (!is_repeated || blobs.is_pinned(run_id, digest)) blobs.consume_upload(run_id, digest);
-    }
-  }
-
-  void update_disk_full() {
-    const bool was_full = context.membership.get_self().process().is_disk_full();
-    // A full node gets no work, so the runs that it has no space for leave its cache.
-    std::erase_if(state_sizes_by_run_id, [&](const auto& entry) {
-      return !was_full || !context.catalog.get_active_run_ids().contains(entry.first);
-    });
-    state_sizes_by_run_id.merge(runs.get_state_sizes());
-    int64_t reserved_bytes = kMinReservedBytes;
-    for (const auto& [run_id, size_bytes] : state_sizes_by_run_id) {
-      reserved_bytes = std::max(reserved_bytes, kReservedStateCount * size_bytes);
-    }
-    const int64_t free_bytes = context.runtime.get_environment().get_free_disk_bytes();
-    context.membership.set_disk_full(free_bytes < (was_full ? 2 : 1) * reserved_bytes);
-    // Records avoid a node whose roster entry shows too little space for their inputs.
-    const int64_t published_bytes =
-        context.membership.get_self().process().initial_free_disk_bytes();
-    const bool is_update_due = context.runtime.has_elapsed(space_published_at, kFreeSpacePeriod);
-    if (published_bytes < kMaxBlobSizeBytes &&
-        free_bytes > (is_update_due ? 1 : 2) * published_bytes) {
-      space_published_at = context.runtime.get_time();
-      context.membership.update_own_process([](pb::Member::Process&) {});
     }
   }
 
@@ -182,6 +152,7 @@ struct Node::Components {
   Gossip gossip;
   BlobRestorer copies;
   SelfTester self_tester;
+  ClaimedStateCounts claimed_states;
   SliceHost slices;
   RunQueue queue;
   RecordService records;
@@ -195,10 +166,9 @@ struct Node::Components {
   DepartureService departures{context, blobs, records};
   LogShipper log_shipper{context};
   LogKeeper log_keeper{context};
+  FreeSpacePublisher free_space{context};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
-  Instant space_published_at = last_tick_time;
-  std::map<std::string, int64_t> state_sizes_by_run_id;
 };
 
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment) {

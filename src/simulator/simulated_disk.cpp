@@ -56,10 +56,18 @@ int SimulatedDisk::get_destroyed_copy_count(const Digest& digest) const {
   return entry == destroyed_copy_counts_.end() ? 0 : entry->second;
 }
 
+int64_t SimulatedDisk::get_free_bytes() const {
+  if (is_full_) return 0;
+  if (capacity_bytes_ == 0) return free_bytes_;
+  int64_t unused_bytes = capacity_bytes_;
+  for (const auto& [digest, blob] : image_.blobs) unused_bytes -= blob.size_bytes;
+  return std::clamp<int64_t>(unused_bytes, 0, free_bytes_);
+}
+
 bool SimulatedDisk::write_blob(const pb::Blob& blob) {
   const StoredBlob* existing = find_blob(blob.digest());
   if (existing != nullptr && !existing->is_corrupt) return true;
-  if (is_full_ || blob.size_bytes() > free_bytes_) return false;
+  if (is_full_ || blob.size_bytes() > get_free_bytes()) return false;
   image_.blobs[blob.digest()] = {.size_bytes = blob.size_bytes(), .file_id = next_file_id_++};
   return true;
 }

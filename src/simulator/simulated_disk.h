@@ -52,8 +52,10 @@ class SimulatedDisk {
   bool is_full() const { return is_full_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   // Limits the size of each new blob. Metadata has reserved space.
-  int64_t get_free_bytes() const { return is_full_ ? 0 : free_bytes_; }
+  int64_t get_free_bytes() const;
   void set_free_bytes(int64_t free_bytes) { free_bytes_ = free_bytes; }
+  // Limits the total size of the blobs.
+  void set_capacity_bytes(int64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   void corrupt_blob(const Digest& digest);
   // Leaves what MetadataDatabase salvages: the rows whose keys are not `is_damaged`. The node is
   // not running.
@@ -76,6 +78,7 @@ class SimulatedDisk {
   uint64_t next_file_id_ = 1;
   bool is_full_ = false;
   int64_t free_bytes_ = int64_t{1} << 40;
+  int64_t capacity_bytes_ = 0;  // 0 for no limit.
 };
 
 }  // namespace parareal::simulator

@@ -44,6 +44,12 @@ void PartCache::evict_unused_parts(const std::function<bool(const Digest&)>& is_
   }
 }
 
+void PartCache::release_disk_space(int64_t required_bytes) {
+  const int64_t missing_bytes =
+      required_bytes - context_.runtime.get_environment().get_free_disk_bytes();
+  if (missing_bytes <= size_bytes_) shrink_to_size(size_bytes_ - missing_bytes);
+}
+
 void PartCache::shrink_to_size(int64_t max_size_bytes) {
   for (auto position = entries_.begin();
        position != entries_.end() && size_bytes_ > max_size_bytes;)

@@ -23,6 +23,8 @@ class PartCache {
   void record_use(const Digest& digest, const Digest& problem_digest);
   // Evicts the parts whose last user is gone, and all parts while the disk is full.
   void evict_unused_parts(const std::function<bool(const Digest& problem_digest)>& is_in_use);
+  // Evicts parts until the disk has `required_bytes` free, unless even all would not suffice.
+  void release_disk_space(int64_t required_bytes);
 
   int64_t get_size_bytes() const { return size_bytes_; }
 

@@ -36,6 +36,7 @@ class PartFetcher {
 
   void handle_tick() { advance_fetches(); }
   void maintain(const UseTest& is_in_use);
+  void release_disk_space(int64_t required_bytes) { cache_.release_disk_space(required_bytes); }
   void write_statistics(NodeStatistics& statistics) const;
 
  private:

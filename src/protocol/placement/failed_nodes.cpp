@@ -5,6 +5,7 @@
 
 #include "protocol/membership/node_health.h"
 #include "protocol/placement/placement.h"
+#include "protocol/placement/state_space.h"
 
 namespace parareal {
 namespace {
@@ -55,7 +56,7 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
     if (member == &reporter || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
-      if (!membership.is_eligible(member->name())) {
+      if (!membership.is_eligible(member->name()) || !has_state_space(*member, problem)) {
         has_absent_node = true;
       } else if (!membership.can_compute(member->name(), get_model_id(problem))) {
         has_faulty_node = true;
@@ -66,10 +67,12 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     } else if (is_equipped(*member, problem)) {
       has_untried_node = true;
       if (keeps_failing_locally(*member, other, problem)) continue;
-      has_absent_node |= !membership.is_eligible(member->name());
+      const bool is_available =
+          membership.is_eligible(member->name()) && has_resources(*member, problem);
+      has_absent_node |= !is_available;
       // Within a minority, and just after it, the nodes beyond the partition only seem dead.
-      has_live_untried_node |= membership.is_eligible(member->name()) || !has_live_majority ||
-                               membership.is_expected_to_return(member->name());
+      has_live_untried_node |=
+          is_available || !has_live_majority || membership.is_expected_to_return(member->name());
     }
   }
   // Workers die on a node with a model fault whatever the run.

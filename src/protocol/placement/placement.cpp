@@ -10,6 +10,7 @@
 #include "protocol/membership/node_health.h"
 #include "protocol/placement/compute_placement.h"
 #include "protocol/placement/placement_cycle.h"
+#include "protocol/placement/state_space.h"
 
 namespace parareal {
 namespace {
@@ -156,13 +157,17 @@ bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
          (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
 }
 
+bool has_resources(const pb::Member& member, const pb::Problem& problem) {
+  return is_equipped(member, problem) && has_state_space(member, problem);
+}
+
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
   const auto is_capable = [&](const std::string& node_name) {
     return membership.can_compute_despite_links(node_name, get_model_id(problem)) &&
-           is_equipped(*membership.find(node_name), problem);
+           has_resources(*membership.find(node_name), problem);
   };
   if (!is_capable(name)) {
-    return membership.is_eligible(name) && is_equipped(*membership.find(name), problem) &&
+    return membership.is_eligible(name) && has_resources(*membership.find(name), problem) &&
            std::ranges::none_of(membership.get_nodes(), is_capable, &pb::Member::name);
   }
   // A node with bad links solves only the jobs that no node with good links can.
@@ -244,7 +249,7 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
   for (std::string& name : rank_eligible_nodes(membership, run_id, {})) {
     const pb::Member& member = *membership.find(name);
     const uint32_t decline_count = get_decline_count(member, run_id, slice_index);
-    if (decline_count < owner_decline_count && is_equipped(member, definition.job().problem())) {
+    if (decline_count < owner_decline_count && has_resources(member, definition.job().problem())) {
       owner_name = std::move(name);
       owner_decline_count = decline_count;
     }

@@ -28,7 +28,9 @@ int count_solve_slots(const pb::Problem& problem, int node_slot_count, int64_t n
 bool has_cpu_class(const pb::Member& member, const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model, and enough slots and memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
-// Whether the node is equipped, and Membership::can_compute. Its bad links are ignored if no node
+// Whether the member is equipped, and currently has the disk space for the problem's states.
+bool has_resources(const pb::Member& member, const pb::Problem& problem);
+// Whether has_resources and Membership::can_compute hold. Its bad links are ignored if no node
 // with good links can solve the problem, and its model fault if no other node can.
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
 

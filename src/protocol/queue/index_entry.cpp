@@ -12,7 +12,7 @@ namespace {
 // The order of magnitude of one explicit step.
 constexpr double kStepTimeUsPerStateByte = 1e-3;
 
-// Keeps what is_equipped and find_version_failure read.
+// Keeps what has_resources and find_version_failure read.
 pb::Problem extract_requirements(const pb::Problem& problem) {
   pb::Problem requirements;
   pb::ModelSpecification& model = *requirements.mutable_model() = problem.model();

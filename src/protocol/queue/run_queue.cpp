@@ -171,7 +171,7 @@ StartPool RunQueue::compute_pool(const std::string& requirements) const {
   for (const pb::Member* member : membership.get_nodes()) {
     const int slot_count = member->process().solve_slot_count();
     if (slot_count == 0 || !membership.is_eligible(member->name())) continue;
-    if (is_equipped(*member, problem)) {
+    if (has_resources(*member, problem)) {
       pool.id = compute_hash(member->name(), pool.id);
       pool.limit += kStartedRunsPerSlot * slot_count;
     } else {

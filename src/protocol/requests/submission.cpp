@@ -11,6 +11,7 @@
 #include "protocol/placement/delivering_node.h"
 #include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/record_group.h"
+#include "protocol/placement/state_space.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
 #include "protocol/requests/input_distribution.h"
@@ -46,6 +47,20 @@ Result<void> check_memory(const Membership& membership, const pb::Problem& probl
                     problem.state_size_bytes(),
                     std::ldexp(static_cast<double>(problem.model_memory_bytes()), -30),
                     get_required_memory_bytes(problem), largest_bytes);
+}
+
+Result<void> check_state_space(const Membership& membership, const pb::Problem& problem) {
+  int64_t largest_bytes = 0;
+  for (const pb::Member* member : membership.get_nodes()) {
+    if (!is_equipped(*member, problem) || member->process().is_disk_full()) continue;
+    if (has_state_space(*member, problem)) return {};
+    largest_bytes = std::max(largest_bytes, member->process().initial_free_disk_bytes());
+  }
+  if (largest_bytes == 0) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the job needs a node with disk space for {} states of state_size_bytes={}, "
+                    "but the largest has free_disk_bytes={}; delete runs or add nodes",
+                    kRequiredStateCount, problem.state_size_bytes(), largest_bytes);
 }
 
 Result<void> check_cpu_class(const Membership& membership, const pb::Problem& problem) {
@@ -84,6 +99,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   if (!may_await_slots) {
     RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
     RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
+    RETURN_IF_ERROR(check_state_space(context.membership, job.problem()));
   }
   RETURN_IF_ERROR(check_store(context.membership, job));
   RETURN_IF_ERROR(check_uploads(blobs, job));

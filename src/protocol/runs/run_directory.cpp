@@ -11,6 +11,7 @@
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/part_placement.h"
 #include "protocol/placement/placement.h"
+#include "protocol/placement/state_space.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -396,10 +397,10 @@ bool RunDirectory::has_record(const std::string& run_id) const {
   return record_reader_(make_envelope(run_id), reply);
 }
 
-std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {
-  std::map<std::string, int64_t> sizes_bytes;
+std::set<int64_t> RunDirectory::get_state_sizes() const {
+  std::set<int64_t> sizes_bytes;
   for (const auto& [run_id, run] : runs_) {
-    if (run->definition_) sizes_bytes[run_id] = run->get_problem().state_size_bytes();
+    if (run->definition_) sizes_bytes.insert(run->get_problem().state_size_bytes());
   }
   return sizes_bytes;
 }
@@ -435,6 +436,8 @@ void RunDirectory::maintain() {
     return false;
   });
   parts_.maintain([&](const Digest& digest) { return problem_digests.contains(digest); });
+  for (const int64_t size_bytes : get_state_sizes())
+    parts_.release_disk_space(kRequiredStateCount * size_bytes);
 }
 
 void RunDirectory::handle_query(const pb::Envelope& message) {

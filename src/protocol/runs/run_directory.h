@@ -58,6 +58,9 @@ class Run {
   void record_state_size(int64_t size_bytes) {
     seen_state_size_bytes_ = std::max(seen_state_size_bytes_, size_bytes);
   }
+  // Whether this node has left the run for lack of disk space since the latest slice was saved.
+  bool has_lacked_space() const { return space_shortage_saved_count_ == progress_.saved_count(); }
+  void record_space_shortage() { space_shortage_saved_count_ = progress_.saved_count(); }
   // `task` did `work` fine steps in `slot_time`, summed over its slots.
   void record_task_time(const pb::Task& task, double work, Duration slot_time, bool is_split);
   // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
@@ -151,6 +154,7 @@ class Run {
   bool is_querying_ = false;
   bool is_duplicate_ = false;
   int64_t seen_state_size_bytes_ = 0;
+  int space_shortage_saved_count_ = -1;
   bool has_confirmed_progress_ = false;
   Instant confirmation_requested_at_ = kDistantPast;
   Instant queried_at_ = kDistantPast;
@@ -175,9 +179,8 @@ class RunDirectory {
   }
   // Whether this node has a decided version of the run's record.
   bool has_record(const std::string& run_id) const;
-  // The largest state of any cached run.
-  // Of the cached runs, in bytes, by run ID.
-  std::map<std::string, int64_t> get_state_sizes() const;
+  // Of the cached runs, in bytes.
+  std::set<int64_t> get_state_sizes() const;
 
   PartFetcher& get_part_fetcher() { return parts_; }
   // Keeps the inputs of the cached runs, and forgets unused runs.

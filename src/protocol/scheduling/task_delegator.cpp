@@ -33,7 +33,7 @@ bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
 bool can_delegate(const Membership& membership, const std::string& name,
                   const ScheduledTask& task) {
   return membership.can_compute(name, get_model_id(task.job->problem())) &&
-         is_equipped(*membership.find(name), task.job->problem()) &&
+         has_resources(*membership.find(name), task.job->problem()) &&
          !find_declined_slice(*membership.find(name), task.run->get_id(), task.task.slice_index());
 }
 

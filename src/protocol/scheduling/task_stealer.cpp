@@ -113,7 +113,7 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
   }
   if (!has_inputs || solve.needs_confirmation) return;
   // The lender may know only the roster entry from before this node restarted.
-  if (!is_equipped(context_.membership.get_self(), solve.run->get_problem()))
+  if (!has_resources(context_.membership.get_self(), solve.run->get_problem()))
     return end_solve(solve);
 
   ScheduledTask task;

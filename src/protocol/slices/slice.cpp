@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/state_space.h"
 #include "protocol/slices/checkpoint.h"
 #include "protocol/slices/repeated_sample.h"
 #include "protocol/slices/save_limits.h"
@@ -109,7 +110,8 @@ void Slice::handle_tick() {
   detect_stall();
   renew_former_owners();
   if (context_.work_deadline && !has_handed_over()) handover_.send_blobs(list_handover_blobs());
-  const bool awaits_progress = computation_->get_output().certificate || is_beyond_backlog();
+  const bool awaits_progress =
+      computation_->get_output().certificate || is_beyond_backlog() || must_wait_for_space();
   // A long backlog must not flood the holders that it waits for.
   const double window_count = 1.0 * count_unsaved_predecessors() /
                               get_save_window_slice_count(run_->get_state_size_bytes());
@@ -178,7 +180,9 @@ void Slice::advance() {
     computation_->add_source(name);
   }
 
-  if (is_owner || owner_name.empty() || computation_->has_tasks()) {
+  if (is_excluded_for_space()) run_->record_space_shortage();
+  // A slice without an owner waits here, unless its blobs may be why this node cannot own it.
+  if (is_owner || (owner_name.empty() && !is_excluded_for_space()) || computation_->has_tasks()) {
     owned_at_ = context_.runtime.get_time();
   }
   if (is_owner && !std::exchange(has_been_owner_, true)) begin_ownership();
@@ -197,8 +201,8 @@ void Slice::advance() {
   // An undemanded saved slice neither computes nor has its predecessors replayed.
   const bool is_needed = !is_saved() || is_demanded();
   if (is_owner && is_needed) predecessor_link_.restore_inputs();
-  const bool must_wait =
-      is_beyond_backlog() || !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
+  const bool must_wait = is_beyond_backlog() || must_wait_for_space() ||
+                         !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
   computation_->begin_pass(is_owner && has_job && is_needed && !must_wait, is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
@@ -212,10 +216,17 @@ void Slice::advance() {
     }
   } else {
     handover_.send_results();
-    if (context_.work_deadline && output.certificate) save();
+    // Saving needs no local space, and lets this node release the slice's blobs.
+    const bool must_save = context_.work_deadline || owner_name.empty() || is_excluded_for_space();
+    if (must_save && output.certificate && save() && owner_name.empty())
+      owned_at_ = context_.runtime.get_time();
   }
   serve_blob_requests();
   computation_->end_pass();
+  space_claim_.set_states(computation_->is_fetching() ? kSolveStateCount
+                          : computation_->has_tasks() ? 1
+                                                      : 0,
+                          run_->get_state_size_bytes());
 
   // The model is set up while the next input is computed or in transit.
   if (is_owner && has_job && !output.certificate && std::exchange(must_prepare_model_, false)) {
@@ -285,6 +296,26 @@ bool Slice::lacks_disk_space() const {
   return std::ranges::any_of(list_blob_roles(*accepted_slice_), [&](BlobRole role) {
     return run_->lacks_space_for_blob(get_blob(*accepted_slice_, role));
   });
+}
+
+bool Slice::is_excluded_for_space() const {
+  return !has_state_space(context_.membership.get_self(), run_->get_problem());
+}
+
+bool Slice::must_wait_for_space() const {
+  // A transfer in progress has claimed the space for the task that awaits it.
+  if (is_saved() || computation_->is_fetching()) return false;
+  const int64_t free_bytes = context_.runtime.get_environment().get_free_disk_bytes();
+  const int64_t size_bytes = run_->get_state_size_bytes();
+  const int64_t claimed_bytes = space_claim_.count_other_bytes(size_bytes);
+  if (slice_index_ > run_->get_progress().saved_count()) {
+    // The frontier of an iterating run may need the whole disk for its checkpoint.
+    return run_->has_lacked_space() ||
+           free_bytes - claimed_bytes < (kSolveStateCount + kRequiredStateCount) * size_bytes;
+  }
+  if (claimed_bytes > 0) return free_bytes - claimed_bytes < kSolveStateCount * size_bytes;
+  // The frontier waits for nothing but this node's exclusion from the run.
+  return free_bytes < kSolveStateCount * run_->get_problem().state_size_bytes();
 }
 
 int Slice::count_unsaved_predecessors() const {
@@ -379,10 +410,10 @@ std::vector<Digest> Slice::list_handover_blobs() const {
   return digests;
 }
 
-void Slice::save() {
+bool Slice::save() {
   if (is_saved() &&
       !(is_missing_from_record_ && context_.runtime.has_elapsed(recorded_at_, kCallTimeout))) {
-    return;
+    return false;
   }
   if (!accepted_slice_) {
     accepted_slice_ = make_saved_slice(run_->get_problem(), computation_->get_output(),
@@ -397,7 +428,7 @@ void Slice::save() {
   }
   if (!has_blobs ||
       count_unsaved_predecessors() >= get_save_window_slice_count(run_->get_state_size_bytes()))
-    return;
+    return false;
   if (!replicator_) {
     // With an older log, a restarted node would solve the saved slice again.
     store_log();
@@ -408,9 +439,9 @@ void Slice::save() {
   if (!replicator_->advance(
           {.output_names = list_link_copy_nodes(membership, *run_, slice_index_),
            .start_state_names = list_link_copy_nodes(membership, *run_, slice_index_ - 1)})) {
-    return;
+    return is_repeatable;
   }
-  if (!is_repeatable) return;
+  if (!is_repeatable) return false;
   for (const BlobRole role : list_blob_roles(replicator_->get_slice())) {
     const int copy_count = get_copies(replicator_->get_slice(), role).size();
     CHECK(std::cmp_greater_equal(copy_count, kRequiredCopyCount),
@@ -420,6 +451,7 @@ void Slice::save() {
   pb::RecordReport report;
   *report.mutable_saved_slice() = replicator_->get_slice();
   send_report(report);
+  return true;
 }
 
 std::optional<pb::Failure> Slice::find_failure() const {

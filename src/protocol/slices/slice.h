@@ -64,6 +64,11 @@ class Slice {
   bool should_await_placed_node() const;
   // Whether this node lacks the disk space for a blob that it needs to solve or to save the slice.
   bool lacks_disk_space() const;
+  // Whether this node is no owner in the run for lack of disk space.
+  bool is_excluded_for_space() const;
+  // Whether a new transfer or task would take disk space that the first unsaved slice needs, or
+  // that other slices have claimed.
+  bool must_wait_for_space() const;
   // 0 unless this is a compute node, and all earlier slices have accepted.
   int count_unsaved_predecessors() const;
   bool is_beyond_backlog() const;
@@ -74,7 +79,8 @@ class Slice {
   void store_log();
   // Those that the slice has produced or still needs, and that are on this node.
   std::vector<Digest> list_handover_blobs() const;
-  void save();
+  // Returns whether the save needs nothing more than the answers of other nodes.
+  bool save();
   std::optional<pb::Failure> find_failure() const;
   void send_report(const pb::RecordReport& report);
 
@@ -94,6 +100,7 @@ class Slice {
   std::optional<pb::SavedSlice> accepted_slice_;
   std::optional<SliceReplicator> replicator_;
   SliceSupervisor supervisor_;
+  SpaceClaim space_claim_{services_.claimed_states};
   int supervised_log_size_ = 0;
 
   std::string job_source_name_;

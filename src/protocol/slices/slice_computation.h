@@ -10,6 +10,7 @@
 
 #include "protocol/execution/task_executor.h"
 #include "protocol/slices/slice_links.h"
+#include "protocol/slices/space_claim.h"
 #include "scheme/machines/slice_machine.h"
 
 namespace parareal {
@@ -19,6 +20,7 @@ struct SliceServices {
   BlobTable& blobs;
   BlobExchange& exchange;
   TaskExecutor& executor;
+  ClaimedStateCounts& claimed_states;
 };
 
 // One pass is `begin_pass`, any number of calls that require something, then `end_pass`. Whatever a
@@ -55,6 +57,8 @@ class SliceComputation : private TaskSource {
   }
   // Whether a task is in this node's scheduler.
   bool has_tasks() const;
+  // Whether the latest pass has asked another node for a blob.
+  bool is_fetching() const { return is_fetching_; }
   // Ignores recomputations, which may repeat for ever.
   bool has_advancing_gang() const;
   // Whether an output of a gang's task does not fit this node's disk.

@@ -7,6 +7,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/placement.h"
+#include "protocol/placement/state_space.h"
 
 namespace parareal {
 namespace {
@@ -30,7 +31,10 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     context_.health.decline_slice(decline);
   };
   if (outcome.failure == TaskFailure::kLocal) {
-    if (run_.awaits_part()) return publish_decline();
+    // A model fault would also stop the runs for which this node has space.
+    const bool lacks_space = context_.runtime.get_environment().get_free_disk_bytes() <
+                             kSolveStateCount * run_.get_state_size_bytes();
+    if (run_.awaits_part() || lacks_space) return publish_decline();
     context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
                                        outcome.message);
     return publish_decline();
