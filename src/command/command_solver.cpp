@@ -112,7 +112,7 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
   const restart::SplitCheckContext context{options, scratch_directory, run_launch, inspector};
   const int slice_index = find_slice_index(problem_, steps.first_step_index);
   const int64_t end_step = steps.first_step_index + steps.step_count;
-  if (slice_index == 0 && end_step == options.boundary_steps[1]) {
+  if (!history.is_saved && slice_index == 0 && end_step == options.boundary_steps[1]) {
     const Result<restart::SplitCheckResult> check = restart::check_split(context);
     RETURN_IF_ERROR(check);
     archives.check_summary = check->summary;

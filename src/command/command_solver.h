@@ -20,11 +20,11 @@ struct SliceArchives {
   restart::CheckedScope checked_scope{};  // For the next slice.
 };
 
-// What a slice after the first needs for its split check. One that only repeats a saved slice has
-// none.
+// What the split check needs of the earlier slices. Without it, only the first slice is checked.
 struct SliceHistory {
   restart::CheckedScope checked_scope{};
   const BlobFile* initial_state = nullptr;  // The run's, or null for none.
+  bool is_saved = false;  // The caller has the slice's digests, so not even the first is checked.
 };
 
 struct CommandTaskOutput {

@@ -7,6 +7,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,7 +16,9 @@
 #include <cstdlib>
 #include <set>
 
+#include "host/channel.h"
 #include "host/child_process.h"
+#include "host/embedded_files.h"
 #include "netcdf_library/lazy_library.h"
 
 namespace parareal {
@@ -23,7 +26,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum Descriptor { kProgramDescriptor = 3, kRequestDescriptor, kResponseDescriptor };
+// The later ones, such as host::kExecutableDescriptor, are the host executable.
+constexpr int kProgramDescriptor = 3;
+constexpr int kRequestDescriptor = 4;
+constexpr int kResponseDescriptor = 5;
 
 constexpr size_t kMaxResponseSizeBytes = size_t{64} << 20;
 constexpr size_t kMaxOutputSizeBytes = 1000;
@@ -74,7 +80,7 @@ host::HostCommand make_command(pb::Isolation isolation, const pb::InspectionRequ
   const std::set<std::string> directories =
       list_library_directories(plugin_path == nullptr ? "" : plugin_path);
   host::HostCommand command{
-      {fmt::format("/proc/self/fd/{}", int{kProgramDescriptor}), std::string(kInspectionFlag)},
+      {fmt::format("/proc/self/fd/{}", kProgramDescriptor), std::string(kInspectionFlag)},
       {fmt::format("LD_LIBRARY_PATH={}", fmt::join(directories, ":")),
        "HDF5_USE_FILE_LOCKING=FALSE", "NCRCENV_IGNORE=1"}};
   if (plugin_path != nullptr)
@@ -87,6 +93,20 @@ host::HostCommand make_command(pb::Isolation isolation, const pb::InspectionRequ
   mounts.insert(mounts.end(),
                 {is_writable ? "--bind" : "--ro-bind", request.directory(), request.directory()});
   return host::isolate_command(command, mounts);
+}
+
+// Through a descriptor of the installed file, the sandbox could change that file.
+Result<FileDescriptor> copy_own_executable() {
+  const Result<FileDescriptor> source = open_file("/proc/self/exe", O_RDONLY);
+  RETURN_IF_ERROR(source);
+  Result<FileDescriptor> copy = host::create_memory_file("parareal-reader");
+  RETURN_IF_ERROR(copy);
+  ssize_t size_bytes = 0;
+  do {
+    size_bytes = TEMP_FAILURE_RETRY(sendfile(copy->get(), source->get(), nullptr, 1 << 30));
+  } while (size_bytes > 0);
+  if (size_bytes < 0) return make_errno_error("copy", "/proc/self/exe");
+  return copy;
 }
 
 // Returns the start of the output once the process has ended. Counts polls, since the scheduler may
@@ -117,13 +137,16 @@ Result<pb::InspectionResponse> run_inspection_process(pb::Isolation isolation,
   RETURN_IF_ERROR(load_netcdf_library());
   const std::string request_bytes = request.SerializeAsString();
   const std::array files = {
-      open_file("/proc/self/exe", O_PATH),
+      copy_own_executable(),
       host::create_memory_file("request", std::as_bytes(std::span(request_bytes))),
-      host::create_memory_file("response")};
+      host::create_memory_file("response"),
+      host::create_memory_file("parareal-host", host::get_host_executable())};
   for (const Result<FileDescriptor>& file : files) RETURN_IF_ERROR(file);
+  std::array<int, host::kHostDescriptorCount - kProgramDescriptor> descriptors{};
+  for (size_t index = 0; index < descriptors.size(); ++index)
+    descriptors[index] = files[std::min(index, files.size() - 1)]->get();
   const Result<host::ChildProcess> child =
-      host::start_child_process(make_command(isolation, request), "/",
-                                std::array{files[0]->get(), files[1]->get(), files[2]->get()});
+      host::start_child_process(make_command(isolation, request), "/", descriptors);
   RETURN_IF_ERROR(child);
   double timeout_s = kBaseTimeoutS;
   for (const uint64_t size_bytes : list_file_sizes(request))

@@ -125,6 +125,16 @@ std::string get_host_executable_path() {
   return fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
 }
 
+Arguments list_confined_sandbox_arguments() {
+  Arguments arguments = list_sandbox_arguments();
+  append_arguments(arguments, list_kernel_mounts());
+  if (geteuid() == 0) {
+    arguments.insert(arguments.begin(), {get_host_executable_path(), "confine"});
+    append_arguments(arguments, {"--remount-ro", "/proc"});  // Root owns the files of /proc/sys.
+  }
+  return arguments;
+}
+
 Arguments list_host_arguments(const ModelImage& image, const ModelCommand* command) {
   const std::string executable = get_host_executable_path();
   if (command != nullptr) {
@@ -154,12 +164,7 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
       command.environment.push_back(fmt::format("{}={}", name, value));
     return command;
   }
-  Arguments arguments = list_sandbox_arguments();
-  append_arguments(arguments, list_kernel_mounts());
-  if (geteuid() == 0) {
-    arguments.insert(arguments.begin(), {get_host_executable_path(), "confine"});
-    append_arguments(arguments, {"--remount-ro", "/proc"});  // Root owns the files of /proc/sys.
-  }
+  Arguments arguments = list_confined_sandbox_arguments();
   append_arguments(arguments,
                    {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
                     "--bind", scratch_directory, kSandboxScratchDirectory});
@@ -177,8 +182,7 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
 }
 
 HostCommand isolate_command(const HostCommand& command, const Arguments& mount_arguments) {
-  Arguments arguments = list_sandbox_arguments();
-  append_arguments(arguments, list_kernel_mounts());
+  Arguments arguments = list_confined_sandbox_arguments();
   append_arguments(arguments, mount_arguments);
   append_arguments(arguments, {"--remount-ro", "/", "--die-with-parent", "--"});
   append_arguments(arguments, command.arguments);

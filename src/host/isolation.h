@@ -52,7 +52,8 @@ Result<HostCommand> make_host_command(const ModelImage& image,
                                       const ModelCommand* model_command = nullptr);
 
 // Runs one of the service's own programs in a sandbox that has only `mount_arguments` of
-// bubblewrap, and ends with the calling thread.
+// bubblewrap, and ends with the calling thread. It needs the host executable at
+// kExecutableDescriptor.
 HostCommand isolate_command(const HostCommand& command,
                             const std::vector<std::string>& mount_arguments);
 

@@ -29,6 +29,8 @@ pb::StateDescription get_state_description(const pb::Job& job) {
   pb::StateDescription description =
       job.has_state_description() ? job.state_description() : describe_stored_state(job.problem());
   description.clear_fingerprint();
+  if (const pb::CommandModel& model = job.problem().model().command(); !model.start_date().empty())
+    description.set_calendar(model.calendar());
   for (const std::string& interval : list_year_zero_intervals(job.problem()))
     description.add_year_zero_intervals(interval);
   return description;
@@ -51,7 +53,9 @@ pb::Problem extend_to_step_zero(pb::Problem problem) {
 
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_state_continuity(
-      job.initial_state_description(), job.state_description(), job.problem().first_step_index());
+      job.initial_state_description(),
+      job.has_state_description() ? get_state_description(job) : job.state_description(),
+      job.problem().first_step_index());
   if (checked) checked = inherit_output_rules(job);
   job.clear_initial_state_description();
   probe_inherited_bound(job);

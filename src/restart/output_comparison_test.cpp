@@ -1,5 +1,7 @@
 #include "restart/output_comparison.h"
 
+#include <sys/resource.h>
+
 #include "common/test_directory.h"
 #include "restart/file_comparison.h"
 #include "restart/output_kinds.h"
@@ -82,6 +84,21 @@ TEST_F(OutputComparisonTest, ComparesTheCopiesOfASnapshot) {
   EXPECT_EQ(compare(write_split("b", "b"), reference), "");
   EXPECT_THAT(compare(write_split("x", "b"), reference),
               HasSubstr("out.3 of the launch from step 3"));
+}
+
+TEST_F(OutputComparisonTest, OpensOneFileAtATime) {
+  std::vector<LaunchFile> files;
+  files.reserve(100);
+  for (int step = 0; step < 100; ++step)
+    files.push_back(write_output(fmt::format("out.{}", step), step, SeriesContent{{1}, {2}}));
+  const LaunchFile reference = write_output("out.0", 0, SeriesContent{{1}, {2}});
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit limit{64, original_limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const Result<std::string> difference = compare_outputs(files, {&reference, 1}, {});
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+  EXPECT_EQ(difference ? *difference : difference.error().message, "");
 }
 
 TEST_F(OutputComparisonTest, AcceptsAFileThatEachLaunchReplaces) {

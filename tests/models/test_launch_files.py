@@ -12,7 +12,7 @@ import netCDF4
 import pytest
 from support.command_models import read_files, write_command_job
 from support.faults import enter_mount_namespace
-from support.harness import Client, Cluster
+from support.harness import Client, Cluster, wait_until
 from support.isolation import ISOLATED_ENVIRONMENT, requires_namespaces
 
 
@@ -219,6 +219,7 @@ def test_netcdf_files_are_parsed_in_a_sandbox(tmp_path: Path) -> None:
     lines = (tmp_path / "commands").read_text().splitlines()
     arguments = next(line for line in lines if line.endswith("--inspect-model-files")).split()
     assert "--unshare-all" in arguments
+    assert ("--seccomp" in arguments) == (os.geteuid() == 0)
     mounts = [arguments[index + 1] for index, word in enumerate(arguments) if "-bind" in word]
     assert [path for path in mounts if tmp_path.is_relative_to(path)] == []
     assert arguments.count("--bind") == 1
@@ -236,3 +237,34 @@ def test_node_that_cannot_start_a_sandbox_does_not_fail_the_run(
     cluster = start_cluster(2, environment=wrap_bubblewrap(tmp_path, script))
     cluster.complete_run(write_job(tmp_path, "echo $2 > restart.txt", {}))
     assert (tmp_path / "failed").exists()
+
+
+@pytest.mark.parametrize("is_path", [False, True])
+def test_continuation_cannot_change_the_calendar(
+    cluster: Cluster, is_path: bool, tmp_path: Path
+) -> None:
+    def write_dated_job(source: str = "", **keys: str) -> Path:
+        clock = {"dt_s": 86400, "start_date": "0001-01-01"} | keys
+        job_path = write_job(tmp_path, "echo $2 > restart.txt", {}, 4, 1, **clock)
+        job_path.write_text(f"{source}\n{job_path.read_text()}")
+        return job_path
+
+    run_id = cluster.complete_run(write_dated_job(calendar="noleap"))
+    cluster.run("fetch", run_id, "--restart", tmp_path / "start")
+    source = "continue_from = " + ('{ path = "start" }' if is_path else f'"{run_id}"')
+    assert "model.calendar" in cluster.run("submit", write_dated_job(source), exit_code=2).stderr
+    cluster.complete_run(write_dated_job(source, calendar="365_day"))
+
+
+def test_fetch_every_regenerates_released_states(cluster: Cluster, tmp_path: Path) -> None:
+    job_path = write_job(tmp_path, "echo $2 > restart.txt; echo launch $1 $2", {})
+    job_path.write_text(f"keep_every_slices = 4\n{job_path.read_text()}")
+    run_id = cluster.complete_run(job_path)
+    wait_until(lambda: cluster.read_json("status", run_id).get("thinned"))
+    assert (
+        cluster.read_json("fetch", run_id, "--raw", tmp_path / "all")["released_slice_count"] == 3
+    )
+    log = cluster.run("fetch", run_id, "--every", 4, "--raw", tmp_path / "every").stderr
+    assert set(read_files(tmp_path / "every", "*/state/*").values()) == {b"4\n", b"8\n"}
+    # A saved slice has its digest, and needs no split check, which an old run may not pass.
+    assert (log.count("launch 0 2"), log.count("launch 0 4")) == (1, 0)

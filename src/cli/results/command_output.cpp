@@ -56,8 +56,8 @@ Result<void> CommandOutput::select_slices() {
     const int64_t end_step_index = steps.step_index.value_or(slice_end_index);
     if (end_step_index <= first_step_index || end_step_index > slice_end_index) continue;
     const bool is_multiple = end_step_index % steps.step_interval.value_or(1) == 0;
-    const bool needs_state =
-        steps.step_index || &slice == &slices_.back() || (is_multiple && slice.has_state);
+    const bool needs_state = steps.step_index || &slice == &slices_.back() ||
+                             (is_multiple && (slice.has_state || steps.step_interval));
     selection_.push_back({index, end_step_index, needs_state, has_directories});
     if (needs_state) last_state_index_ = index;
   }
@@ -139,6 +139,10 @@ Result<json> CommandOutput::finish(const json& run_description, const std::strin
     summary_["restart"] = options_.restart_path;
   }
   summary_["state_count"] = std::ranges::count(selection_, true, &SelectedSlice::needs_state);
+  if (const auto count = std::ranges::count(selection_, false, &SelectedSlice::needs_state);
+      count > 0 && !options_.steps.step_interval) {
+    summary_["released_slice_count"] = count;
+  }
   summary_["partial"] = !partial_label.empty();
   return summary_;
 }

@@ -31,10 +31,11 @@ Result<TemporaryBlob> download_outputs(const SavedResult& result, int slice_inde
 
 // Solves the whole slice, and fails with kDataLoss unless that gives its saved archives.
 Result<SolvedSlice> repeat_slice(const SavedResult& result, const CommandSolver& solver,
-                                 int slice_index, const BlobFile& start_state) {
+                                 int slice_index, const BlobFile& start_state,
+                                 const SliceHistory& history) {
   const pb::Problem& problem = result.get_job().get_problem();
   Result<SolvedSlice> slice = solve_command_slice(
-      solver, problem, slice_index, get_end_step_index(problem, slice_index), start_state);
+      solver, problem, slice_index, get_end_step_index(problem, slice_index), start_state, history);
   RETURN_IF_ERROR(slice);
   const pb::Certificate& saved = result.get_slices()[slice_index].certificate;
   const bool has_saved_state = slice->certificate.output().digest() == saved.output().digest();
@@ -56,7 +57,7 @@ Result<SolvedSlice> regenerate_slice(const SavedResult& result, int slice_index,
   RETURN_IF_ERROR(state);
   // The last of these launches shows that this host reproduces the run.
   for (int index = first_index;; ++index) {
-    Result<SolvedSlice> slice = repeat_slice(result, *solver, index, **state);
+    Result<SolvedSlice> slice = repeat_slice(result, *solver, index, **state, {.is_saved = true});
     RETURN_IF_ERROR(slice);
     if (index < slice_index) {
       state = slice->state;
@@ -158,9 +159,13 @@ Result<json> verify_command_result(const SavedResult& result, const Verification
   const Result<CommandSolver> solver = create_command_solver(result.get_job());
   RETURN_IF_ERROR(solver);
   ProgressBars progress;
+  // An earlier release has compared fewer slices.
+  const TemporaryBlob initial_state = *state;
+  SliceHistory history{.initial_state = initial_state.get()};
   for (int index = 0; index < slice_count; ++index) {
-    const Result<SolvedSlice> slice = repeat_slice(result, *solver, index, **state);
+    const Result<SolvedSlice> slice = repeat_slice(result, *solver, index, **state, history);
     RETURN_IF_ERROR(slice);
+    history.checked_scope = slice->checked_scope;
     state = slice->state;
     progress.update("verified", index + 1, slice_count);
   }

@@ -185,6 +185,12 @@ Result<void> check_state_continuity(const pb::StateDescription& earlier,
                       "expected the [model] keys and the model version of that run",
                       property);
   }
+  // Several calendars give one date the same day number.
+  if (earlier.has_calendar() && later.has_calendar() && earlier.calendar() != later.calendar()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.calendar, by default \"standard\", differs from that of the run that "
+                      "computed the initial state; expected that run's calendar");
+  }
   if (!earlier.has_clock() || !later.has_clock()) return {};
   const double earlier_step_s = earlier.clock().step_duration_s();
   const double later_step_s = later.clock().step_duration_s();
