@@ -93,6 +93,14 @@ void RecordReplica::restart_catch_up() {
   advance_call_.request();
 }
 
+void RecordReplica::confirm(RecordSync::ConfirmationHandler handler) {
+  sync_.confirm([this, handler = std::move(handler)](std::optional<int> saved_count) {
+    if (!saved_count || !needs_final_saved_count(state_.get_register()))
+      return handler(saved_count);
+    decide([](pb::Register&, int64_t) { return false; }, handler);
+  });
+}
+
 void RecordReplica::decide(Change change, RecordSync::ConfirmationHandler handler) {
   decisions_.push_back({std::move(change), std::move(handler), context_.runtime.get_time()});
   advance_call_.request();
@@ -393,7 +401,8 @@ void RecordReplica::advance_decision() {
   is_deciding_ = true;
   const auto handle_confirmation = [this, handle_outcome](std::optional<int> saved_count) {
     pb::Register value = state_.get_register();
-    if (!saved_count || !is_created(value.summary()) || !apply_next_change(value)) {
+    if (!saved_count || !is_created(value.summary()) ||
+        !(set_final_saved_count(value, *saved_count) || apply_next_change(value))) {
       is_deciding_ = false;
       end_decision(saved_count);
       return;

@@ -45,7 +45,8 @@ class RecordReplica {
 
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();
-  void confirm(RecordSync::ConfirmationHandler handler) { sync_.confirm(std::move(handler)); }
+  // If the run has ended, it also decides the final saved count.
+  void confirm(RecordSync::ConfirmationHandler handler);
   // As confirm, but while the run is running it may wait to share a round with the next reports.
   void confirm_in_batch(RecordSync::ConfirmationHandler handler);
   // Proposes `change` until the decided register needs none; `handler` is then called as by

@@ -69,6 +69,12 @@ RecordState::RecordState(MetadataWriter& metadata, pb::StoredRecord stored,
   }
 }
 
+int RecordState::get_saved_count() const {
+  const bool is_limited =
+      get_register().has_final_saved_count() && get_summary().state() != pb::RUN_STATE_RUNNING;
+  return is_limited ? std::min(saved_count_, get_register().final_saved_count()) : saved_count_;
+}
+
 void RecordState::adopt_register(const pb::Register& decided) {
   if (!is_valid_register(decided, get_run_id()) ||
       !is_newer_summary(decided.summary(), get_summary())) {
@@ -106,7 +112,7 @@ void RecordState::merge_slice(const pb::SavedSlice& slice) {
 }
 
 bool RecordState::has_expired(const pb::Checkpoint& checkpoint) const {
-  return checkpoint.expiry_saved_count() <= saved_count_ ||
+  return checkpoint.expiry_saved_count() <= get_saved_count() ||
          get_summary().state() == pb::RUN_STATE_COMPLETE || get_summary().is_deleted();
 }
 

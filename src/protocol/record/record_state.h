@@ -54,8 +54,9 @@ class RecordState {
   const pb::AcceptorState& get_acceptor() const { return stored_.acceptor(); }
   // One entry per slice; the revision is 0 where the slice is not saved.
   const std::vector<pb::SavedSlice>& get_slices() const { return slices_; }
-  // How many slices from the first on are saved and form one chain of certificates.
-  int get_saved_count() const { return saved_count_; }
+  // How many slices from the first on are saved and form one chain of certificates, up to the
+  // register's final_saved_count.
+  int get_saved_count() const;
   // The slice whose certificate contradicts another, if any.
   std::optional<int> get_conflict_index() const { return conflict_index_; }
   // The metadata position of the last change.

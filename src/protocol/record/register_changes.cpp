@@ -3,12 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "protocol/core/hashing.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/membership/run_control.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
+#include "protocol/record/thinning_decision.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -30,6 +32,24 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
   value.mutable_summary()->clear_awaits_resume();
   value.set_finished_at_ms(std::max(wall_time_ms, value.definition().submitted_at_ms()));
   if (state == pb::RUN_STATE_FAILED) *value.mutable_failure() = failure;
+  value.clear_final_saved_count();
+  value.set_awaits_final_saved_count(state != pb::RUN_STATE_COMPLETE);
+  return true;
+}
+
+bool needs_final_saved_count(const pb::Register& value) {
+  return value.awaits_final_saved_count() && value.summary().state() != pb::RUN_STATE_RUNNING &&
+         !value.summary().is_deleted();
+}
+
+bool set_final_saved_count(pb::Register& value, int saved_count) {
+  if (!needs_final_saved_count(value)) return false;
+  value.clear_awaits_final_saved_count();
+  value.set_final_saved_count(saved_count);
+  // A retry starts with its source's count. The repair recomputes the states that this keeps.
+  value.mutable_summary()->set_thinned_slice_count(
+      std::min(value.summary().thinned_slice_count(),
+               get_max_thinned_slice_count(value, saved_count, INT_MAX)));
   return true;
 }
 

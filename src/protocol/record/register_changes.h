@@ -13,6 +13,10 @@ namespace parareal {
 // A run has one outcome, so this changes only a running one.
 bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure = {});
+// Whether the run has ended, but a holder may still add slices. No client sees it in that state.
+bool needs_final_saved_count(const pb::Register& value);
+// `saved_count` is of a majority that knew the outcome, and so covers every count reported before.
+bool set_final_saved_count(pb::Register& value, int saved_count);
 
 // Takes a run out of the queue, unless it is held.
 bool start_run(pb::Register& value);

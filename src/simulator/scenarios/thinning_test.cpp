@@ -245,6 +245,25 @@ TEST_F(EarlyThinningTest, RetryThatLosesItsSourceKeepsItsLatestOutputs) {
   expect_thinned_result();
 }
 
+TEST_F(EarlyThinningTest, RetryThatIsCancelledDuringItsImportKeepsItsLatestOutputs) {
+  submit_job();
+  wait_until_released(21);
+  cluster_.execute_request(make_cancel_request(run_id_));
+  // Only the released slices before the first kept one can be imported without copies.
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return parse_envelope(message).copy_request().size_bytes() == 0;
+  });
+  run_id_ = cluster_.execute_request(make_retry_request(run_id_)).run().run_id();
+  loop_.run_for(5s);
+  const pb::RunStatus retry = cluster_.execute_request(make_cancel_request(run_id_)).run();
+  ASSERT_THAT(retry.accepted_count(), testing::AllOf(testing::Gt(0), testing::Lt(19)));
+  cluster_.get_network().set_filter({});
+  loop_.run_for(10min);
+  const pb::RunStatus status = get_status();
+  EXPECT_EQ(status.thinned_slice_count(), std::max(status.accepted_count() - 2, 0));
+  EXPECT_EQ(status.slices().rbegin()->output_copies_size(), 2);
+}
+
 TEST_F(EarlyThinningTest, DrainAndRestartsDoNotStopTheRun) {
   submit_job();
   wait_until_released(5);
