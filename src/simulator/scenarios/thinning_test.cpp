@@ -247,11 +247,10 @@ TEST_F(EarlyThinningTest, RetryThatLosesItsSourceKeepsItsLatestOutputs) {
 
 TEST_F(EarlyThinningTest, RetryThatIsCancelledDuringItsImportKeepsItsLatestOutputs) {
   submit_job();
-  wait_until_released(21);
+  const Digest blocked_digest = wait_until_released(21).slices(15).certificate().output().digest();
   cluster_.execute_request(make_cancel_request(run_id_));
-  // Only the released slices before the first kept one can be imported without copies.
-  cluster_.get_network().set_filter([](const NetworkMessage& message) {
-    return parse_envelope(message).copy_request().size_bytes() == 0;
+  cluster_.get_network().set_filter([&](const NetworkMessage& message) {
+    return parse_envelope(message).copy_request().digest() != blocked_digest;
   });
   run_id_ = cluster_.execute_request(make_retry_request(run_id_)).run().run_id();
   loop_.run_for(5s);
