@@ -160,6 +160,33 @@ def test_restored_cluster_keeps_the_complete_files_of_its_original(cluster, buck
     assert bucket.objects == expected_objects
 
 
+def test_delivery_resumes_when_a_merge_adds_slices(cluster, bucket, tmp_path):
+    cost = {"step_cost_us": 200_000, "mode": "sleep"}
+    run_id = submit_counter_job(cluster, tmp_path, steps=1000, slices=1000, cost=cost)
+    cluster.wait_for_slices(run_id, 1)
+    cluster.run("hold", run_id)
+    cluster.stop_nodes()
+    restored = Cluster(shutil.copytree(cluster.directory, tmp_path / "backup"))
+    restored.recover()
+    restored.start_nodes()
+    try:
+        restored.run("cancel", run_id)
+        slice_count = wait_for_delivery(restored, run_id, "delivered")["slice_count"]
+        restored.stop_nodes()
+        for index in range(3):
+            cluster.configure_node(index, stores={})
+        cluster.start_nodes()
+        cluster.run("release", run_id)
+        cluster.wait_for_slices(run_id, slice_count + 2)
+        cluster.stop_nodes()
+        restored.recover("--merge", *map(cluster.get_data_directory, range(3)))
+        restored.start_nodes()
+        delivery = wait_for_delivery(restored, run_id, "delivered", slice_count + 2)
+        assert delivery["slice_count"] == restored.get_status(run_id)["accepted_count"]
+    finally:
+        restored.stop_nodes()
+
+
 def test_error_of_close_fails_a_delivery_and_a_fetch(start_cluster, tmp_path: Path):
     compile_library(tmp_path / "close.so", FAILING_CLOSE_SOURCE)
     store_directory = tmp_path / "quota/store"

@@ -7,6 +7,7 @@
 
 #include "cli/support/parallel.h"
 #include "common/atomic_file.h"
+#include "common/file_copy.h"
 #include "daemon/cluster_binding.h"
 #include "daemon/mount_record.h"
 #include "job/cluster_id_key.h"
@@ -59,13 +60,9 @@ Result<void> copy_blobs(const fs::path& source_directory, const std::vector<Dige
     const std::string name = format_hex(digests[index]);
     const fs::path source_path = source_directory / kBlobDirectoryName / name;
     const fs::path temporary_path = blob_directory / ("tmp-" + name);
-    std::error_code error;
-    fs::copy_file(source_path, temporary_path, fs::copy_options::overwrite_existing, error);
-    if (error) {
-      return make_error(ErrorCode::kIo, "cannot copy {} to {}: {}", source_path.string(),
-                        blob_directory.string(), error.message());
-    }
+    RETURN_IF_ERROR(copy_whole_file(source_path, temporary_path));
     RETURN_IF_ERROR(sync_path(temporary_path));
+    std::error_code error;
     fs::rename(blob_directory / name, backup_directory / name, error);
     if (std::rename(temporary_path.c_str(), (blob_directory / name).c_str()) == 0) return {};
     return make_errno_error("rename", temporary_path);

@@ -361,6 +361,7 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   if (!find_due_cpu_class(context_.membership, state_.get_register()).empty()) return true;
+  if (has_short_delivery(state_.get_register(), state_.get_saved_count())) return true;
   if (is_expiry_due() || find_due_thinned_count() || is_summary_outdated(state_.get_register()))
     return true;
 
@@ -472,6 +473,7 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
         std::move(cpu_class));
     return true;
   }
+  if (reopen_delivery(value, state_.get_saved_count())) return true;
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (period_ms && sync_.has_majority_age(*period_ms) &&

@@ -22,10 +22,11 @@ constexpr int kMaxRecentLoadCount = 128;
 // Each live holder leaves a start to those before it for this long.
 constexpr Intervals kStartHedgeDelay{1.5};
 
-// The version that decides the outcome keeps the holders.
+// The versions that decide the outcome and the final saved count keep the holders.
 bool has_first_holders(const pb::RunSummary& summary) {
+  const uint64_t ended_version = summary.has_final_saved_count() ? 3 : 2;
   return summary.version() <=
-         (summary.state() == pb::RUN_STATE_RUNNING || summary.is_data_set() ? 1 : 2);
+         (summary.state() == pb::RUN_STATE_RUNNING || summary.is_data_set() ? 1 : ended_version);
 }
 
 void add_saved_slices(const RecordState& state, const pb::Envelope& query,

@@ -71,8 +71,8 @@ RecordState::RecordState(MetadataWriter& metadata, pb::StoredRecord stored,
 
 int RecordState::get_saved_count() const {
   const bool is_limited =
-      get_register().has_final_saved_count() && get_summary().state() != pb::RUN_STATE_RUNNING;
-  return is_limited ? std::min(saved_count_, get_register().final_saved_count()) : saved_count_;
+      get_summary().has_final_saved_count() && get_summary().state() != pb::RUN_STATE_RUNNING;
+  return is_limited ? std::min(saved_count_, get_summary().final_saved_count()) : saved_count_;
 }
 
 void RecordState::adopt_register(const pb::Register& decided) {

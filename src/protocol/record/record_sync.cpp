@@ -139,7 +139,7 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   const pb::RunState old_state = summary.state();
   const bool has_record = is_holder(summary, context_.membership.get_self_reference()) &&
                           (old_version > 0 || !may_have_lost_record_);
-  const bool had_final_count = state_.get_register().has_final_saved_count();
+  const bool had_final_count = state_.get_summary().has_final_saved_count();
   const uint64_t old_definition_hash = state_.get_definition_hash();
   state_.adopt_register(decided);
   context_.run_ages.record_end(state_.get_register());
@@ -150,8 +150,7 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   // Under a version that it skips, this node may have been no holder. The versions that decide
   // the outcome and the final count keep the holders.
   const bool has_new_outcome = state_.get_summary().state() != old_state;
-  const bool has_new_final_count =
-      state_.get_register().has_final_saved_count() && !had_final_count;
+  const bool has_new_final_count = state_.get_summary().has_final_saved_count() && !had_final_count;
   const uint64_t covered_version_count = has_record ? 1 + has_new_outcome + has_new_final_count : 0;
   if (state_.get_summary().version() > old_version + covered_version_count) restart_catch_up();
 }

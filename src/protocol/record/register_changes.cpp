@@ -32,7 +32,7 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
   value.mutable_summary()->clear_awaits_resume();
   value.set_finished_at_ms(std::max(wall_time_ms, value.definition().submitted_at_ms()));
   if (state == pb::RUN_STATE_FAILED) *value.mutable_failure() = failure;
-  value.clear_final_saved_count();
+  value.mutable_summary()->clear_final_saved_count();
   value.set_awaits_final_saved_count(state != pb::RUN_STATE_COMPLETE);
   return true;
 }
@@ -45,7 +45,7 @@ bool needs_final_saved_count(const pb::Register& value) {
 bool set_final_saved_count(pb::Register& value, int saved_count) {
   if (!needs_final_saved_count(value)) return false;
   value.clear_awaits_final_saved_count();
-  value.set_final_saved_count(saved_count);
+  value.mutable_summary()->set_final_saved_count(saved_count);
   // A retry starts with its source's count. The repair recomputes the states that this keeps.
   value.mutable_summary()->set_thinned_slice_count(
       std::min(value.summary().thinned_slice_count(),
@@ -106,6 +106,17 @@ bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelive
   *value.mutable_delivery() = report.progress();
   value.mutable_delivery()->set_confirmed_at_ms(
       std::max<int64_t>({wall_time_ms, value.finished_at_ms(), 1}));
+  return true;
+}
+
+bool has_short_delivery(const pb::Register& value, int saved_count) {
+  return value.has_delivery() && value.delivery().slice_count() < saved_count;
+}
+
+bool reopen_delivery(pb::Register& value, int saved_count) {
+  if (!has_short_delivery(value, saved_count)) return false;
+  value.clear_delivery();
+  value.mutable_summary()->set_awaits_delivery(true);
   return true;
 }
 

@@ -31,6 +31,9 @@ bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle);
 // Changes only an ended run that awaits its delivery.
 bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
                       int64_t wall_time_ms);
+// An ended run can gain slices in a recovery, or if it has no final_saved_count.
+bool has_short_delivery(const pb::Register& value, int saved_count);
+bool reopen_delivery(pb::Register& value, int saved_count);
 
 // Whether the job has no deliver_to, or its store has confirmed every slice.
 bool is_delivery_satisfied(const pb::Register& value);

@@ -289,6 +289,12 @@ RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms) 
   int saved_count = 0;
   for (const pb::SavedSlice& slice : run.slices)
     saved_count += slice.certificate().slice_index() == saved_count;
+  // Another cluster may have reported the later slices to its clients.
+  if (summary.state() == pb::RUN_STATE_RUNNING || summary.state() == pb::RUN_STATE_COMPLETE) {
+    summary.clear_final_saved_count();
+  } else if (summary.has_final_saved_count() && evidence.size() > 1) {
+    summary.set_final_saved_count(std::max(summary.final_saved_count(), saved_count));
+  }
   summary.set_thinned_slice_count(std::min(
       summary.thinned_slice_count(), get_max_thinned_slice_count(run.value, saved_count, INT_MAX)));
   for (pb::SavedSlice& slice : run.slices) mark_released_states(run.value, slice);

@@ -65,6 +65,15 @@ TEST_F(RunMergeTest, DamagedRecordOfFormat1IsOutvoted) {
   EXPECT_EQ(merge_evidence().value.definition().job().name(), "a");
 }
 
+TEST_F(RunMergeTest, OnlyAnotherClusterRaisesTheFinalSavedCount) {
+  pb::Register cancelled = make_register(3, pb::RUN_STATE_CANCELLED);
+  cancelled.mutable_summary()->set_final_saved_count(0);
+  add_record(cancelled, {0}, /*is_recovered=*/true);
+  EXPECT_EQ(merge_evidence().value.summary().final_saved_count(), 0);
+  add_record(make_register(1), {0});
+  EXPECT_EQ(merge_evidence().value.summary().final_saved_count(), 1);
+}
+
 TEST_F(RunMergeTest, AcceptedCreationIsKept) {
   add_vote(make_register(1), 1);
   EXPECT_TRUE(merge_evidence().value.has_definition());
