@@ -10,7 +10,8 @@ and counted the delivered records by inserting each into a set. The batch was al
 inputs for each predecessor, and the client compared each variant's model keys with those of all others.
 
 **Fix.** A plan completes one job at a time, and keeps only its entry and its forecast input (`Plan::add_job`). What it keeps counts against
-1 GiB for all plans of the node. The entries are completed in handlers of 20 ms. Records are counted from the indexes of their periods, and the
+1 GiB for all plans of the node. The entries are completed in handlers of 20 ms, and a large demand is estimated in a thread.
+Records are counted from the indexes of their periods, and the
 quadratic loops are linear.
 
 **Rejected.** A limit on members x slices: both documented maxima must work together.

@@ -24,6 +24,9 @@ using Samples = SolverSampler::Samples;
 
 // The longest handler that completes entries.
 constexpr std::chrono::milliseconds kMaxHandlerDuration{20};
+// With a deadline, the demand takes about 20 forecasts. Above this input count it gets a thread.
+constexpr size_t kMaxInlineDemandInputCount = 512;
+constexpr std::chrono::milliseconds kDemandPollInterval{10};
 // An entry exists as a document, and as text in the response and in the connection.
 constexpr size_t kEntryCopyCount = 4;
 // A forecast copies its inputs, and a parsed message is larger than a serialized one.
@@ -170,6 +173,20 @@ void Plan::predict_finish_times() {
   forecast_ = service_.workload.predict_finish_times(inputs_, options_.solve_slot_count);
   is_measured_ = forecast_.capacity.solve_slot_count > 0 &&
                  std::ranges::all_of(forecast_.additional_runs, &RunForecast::is_measured);
+  if (options_.samples_solvers) {
+    std::vector<ForecastInput> inputs = service_.workload.list_inputs(inputs_);
+    // With both flags, it is deferred if no thread can be created.
+    const std::launch policy = inputs.size() > kMaxInlineDemandInputCount
+                                   ? std::launch::async | std::launch::deferred
+                                   : std::launch::deferred;
+    std::optional<double> timeout_s;
+    if (options_.deadline_ms)
+      timeout_s = 1e-3 * static_cast<double>(*options_.deadline_ms - get_unix_time_ms());
+    demand_ = std::async(policy, [inputs = std::move(inputs), costs = forecast_.costs,
+                                  node_count = forecast_.capacity.storage_node_count, timeout_s] {
+      return estimate_demand(inputs, costs, node_count, timeout_s);
+    });
+  }
   complete_entries(/*index=*/0);
 }
 
@@ -182,7 +199,13 @@ void Plan::complete_entries(size_t index) {
     }
     complete_entry(index);
   }
-  send_response();
+  await_demand();
+}
+
+void Plan::await_demand() {
+  if (!demand_.valid() || demand_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout)
+    return send_response();
+  service_.schedule(kDemandPollInterval, std::bind_front(&Plan::await_demand, shared_from_this()));
 }
 
 void Plan::complete_entry(size_t index) {
@@ -228,8 +251,7 @@ void Plan::send_response() {
       {"solve_slots", capacity.solve_slot_count},
       {"active_run_count", forecast_.active_run_count}};
   if (is_measured_) plan.update(format_duration(get_makespan_s(forecast_.additional_runs)));
-  if (options_.samples_solvers)
-    add_demand(service_.workload.estimate_demand(inputs_, options_.deadline_ms), plan);
+  if (demand_.valid()) add_demand(demand_.get(), plan);
   respond_(make_json_response(plan));
 }
 

@@ -1,6 +1,7 @@
 // The answer to POST /v1/plan.
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <vector>
@@ -44,6 +45,8 @@ class Plan : public std::enable_shared_from_this<Plan> {
   // Adds the forecast to the entries from `index` on, in several handlers of the event loop.
   void complete_entries(size_t index);
   void complete_entry(size_t index);
+  // Calls send_response once demand_ is ready.
+  void await_demand();
   void send_response();
 
   Service& service_;
@@ -59,7 +62,8 @@ class Plan : public std::enable_shared_from_this<Plan> {
   nlohmann::json entries_ = nlohmann::json::array();
   SolverSampler::Samples samples_;  // Empty if none was requested.
   WorkloadForecast forecast_;
-  bool is_measured_ = false;  // Of all jobs, since each one's finish depends on the work of all.
+  std::future<Demand> demand_;  // Invalid if no sample was requested.
+  bool is_measured_ = false;    // Of all jobs, since each one's finish depends on the work of all.
 };
 
 }  // namespace parareal::api
