@@ -12,6 +12,9 @@
 namespace parareal {
 namespace {
 
+// The time until a stored copy has been measured, and its node's load sample has spread.
+constexpr Intervals kSampleDelay{6};
+
 // A blob that only other nodes have is uploaded again.
 constexpr size_t kSearchedNodeCount = size_t{2} * kMaxPartCopyCount;
 
@@ -160,9 +163,23 @@ void DataSetService::copy_blobs(const pb::RunStatus& record, const Blobs& blobs,
                                                                copy_count, part.source_names);
     parts.push_back(std::move(part));
   }
-  if (const Result<void> space = check_disk_space(new_size_bytes); !space)
+  if (const Result<void> space = check_disk_space(new_size_bytes); !space) {
+    if (space.error().code == ErrorCode::kResourceExhausted) {
+      for (const pb::Blob& blob : blobs) blobs_.release_upload(blob.digest());
+    }
     return handler(make_error_response(space.error()));
-  const auto handle_copies = [this, response, handler](const std::vector<PartCopy>& copies) {
+  }
+  // The uploads to this node are recent too.
+  int64_t admitted_bytes = new_size_bytes;
+  for (const PartCopy& part : parts) {
+    if (blobs_.contains(part.blob.digest()) && !blobs_.has_any_pin(part.blob.digest()))
+      admitted_bytes += part.blob.size_bytes();
+  }
+  unsampled_size_bytes_ += admitted_bytes;
+  const auto handle_copies = [this, response, handler,
+                              admitted_bytes](const std::vector<PartCopy>& copies) {
+    context_.messenger.start_timer(
+        kSampleDelay, [this, admitted_bytes] { unsampled_size_bytes_ -= admitted_bytes; });
     pb::ClientResponse result = response;
     if (const Result<void> checked = check_copies(context_.membership, copies, result); !checked)
       return handler(make_error_response(checked.error()));
@@ -175,7 +192,13 @@ void DataSetService::copy_blobs(const pb::RunStatus& record, const Blobs& blobs,
 Result<void> DataSetService::check_disk_space(int64_t size_bytes) const {
   if (size_bytes == 0) return {};
   const Result<void> space = parareal::check_disk_space(context_, loads_, size_bytes);
-  if (space) return {};
+  if (space) {
+    if (parareal::check_disk_space(context_, loads_, size_bytes + unsampled_size_bytes_)) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the import's next copies need size_bytes={}, and wait until the storage "
+                      "nodes report their free space after the previous {} bytes",
+                      size_bytes, unsampled_size_bytes_);
+  }
   return make_error(space.error().code,
                     "the import's next copies need size_bytes={}, which the live storage nodes "
                     "lack besides the {} bytes that active runs reserve; delete runs or data "

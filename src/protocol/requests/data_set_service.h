@@ -37,6 +37,7 @@ class DataSetService {
   const LoadTable& loads_;
   RunLister& lister_;
   PartCopier copier_{context_};
+  int64_t unsampled_size_bytes_ = 0;  // Of the copies that the load samples may not show yet.
 };
 
 }  // namespace parareal

@@ -1,6 +1,7 @@
 // A data set lasts for as long as a run needs it, keeps its copies, and is freed afterwards.
 #include <gtest/gtest.h>
 
+#include "protocol/runs/storage_estimate.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -173,6 +174,43 @@ TEST(DataSetTest, PartsAreRepairedOverALinkOnWhichEachTransferOutlastsACall) {
   scenario.get_loop().run_for(10min);
   for (int index = 0; index < kPartCount; ++index)
     EXPECT_EQ(data_set.list_copy_domains(index).size(), 3) << index;
+}
+
+TEST(DataSetTest, FastImportTakesNoSpaceThatARunHasReserved) {
+  constexpr int64_t kCapacityBytes = 1 << 20;
+  constexpr int64_t kPartSizeBytes = 20'000;
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 80,
+                                 .slice_count = 40,
+                                 .tolerance = 0,
+                                 .model_parameters = {make_number_parameter("value_count", 2048)}},
+                     .solve_slot_count = 0});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (SimulatedNode& node : cluster.get_nodes())
+    node.get_disk().set_capacity_bytes(kCapacityBytes);
+  scenario.submit_job();
+  const DataSetClient data_set(cluster);
+  scenario.get_loop().run_for(5s);
+  SimulatedNode& node = scenario.get_node(0);
+  pb::ClientResponse response;
+  for (int index = 0, attempt = 0;
+       attempt < 500 && !has_error(response, ErrorCode::kResourceExhausted); ++attempt) {
+    pb::Blob part = make_part(index);
+    part.set_size_bytes(kPartSizeBytes);
+    node.receive_blob(part);
+    scenario.get_loop().run_for(20ms);
+    response =
+        cluster.execute_request(node, data_set.make_request([&](pb::DataSetRequest& request) {
+          *request.mutable_store_blobs()->add_blobs() = part;
+        }));
+    index += response.error_code() == 0;
+  }
+  EXPECT_TRUE(has_error(response, ErrorCode::kResourceExhausted)) << response.error_message();
+  scenario.get_loop().run_for(1min);
+  int64_t free_bytes = 0;
+  for (SimulatedNode& other : cluster.get_nodes()) free_bytes += other.get_disk().get_free_bytes();
+  EXPECT_GE(free_bytes, estimate_storage_bytes(scenario.get_job()));
+  EXPECT_LT(free_bytes, estimate_storage_bytes(scenario.get_job()) + 100'000);
 }
 
 TEST(DataSetTest, ImportIsRefusedWithoutSpaceInTwoFailureDomains) {

@@ -1,0 +1,17 @@
+# An import takes the disk space that runs have reserved
+
+**Found by** an independent test of connectors, run by a model.
+
+**Symptom.** With 100 MB unreserved, an import of 300 MiB was refused only after it had taken 178 to 337 MB of a held run's reservation. That stayed with the incomplete data set for 7 days.
+
+**Cause.** Each request was compared alone with the gossiped free space, which did not show the previous requests yet.
+
+**Fix.** A node also counts the copies that it has admitted, until six heartbeat intervals after their end. If only those exceed the space, it answers 503, and the client repeats the request with fresh samples.
+A refusal releases the request's uploads.
+
+**Cost.** Near the limit, an import pauses for up to six intervals.
+
+**Still open.** The parts that the client has uploaded ahead of the refused request stay for 10 minutes: 56 and 60 MB in two trials. Imports through different nodes do not count each other's recent copies.
+A command run reserves nothing, and its writes ignore other runs' reservations. Stopping it at that limit would let it keep a position in the queue while the reserved runs wait behind it, so that needs a change of the queue too.
+
+**Test.** `DataSetTest.FastImportTakesNoSpaceThatARunHasReserved`.
