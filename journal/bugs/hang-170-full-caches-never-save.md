@@ -23,6 +23,7 @@ therefore works only on the frontier until that is saved. Both then complete.
 
 **Cost.** With space for fewer than six states, a node waits for each save before it solves the next slice. Blobs stay for 10 heartbeat intervals after their last
 use, so short slices on such a node are slow. A node with ample space makes one more comparison in each pass.
+A night of two runs on a saturated host took 21.3, 18.9 and 17.1 s, against 35.1, 18.2 and 16.1 s for 0.5.0 in alternation, with equal work. The noise exceeds the difference.
 
 **Limit.** A slice's checkpoint must fit one node. With a wrong coarse solver it grows by up to four states per slice, and a run on smaller caches repeats that slice until a larger node joins.
 
