@@ -76,15 +76,20 @@ def enter_mount_namespace():
     subprocess.run(["mount", "--make-rslave", "/"], check=True)
 
 
+def mount_tmpfs(cluster, mount_point, options):
+    """Creates and returns `mount_point`, which is unmounted when `cluster` has stopped."""
+    enter_mount_namespace()
+    mount_point.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", mount_point], check=True)
+    cluster.exit_stack.callback(subprocess.run, ["umount", "--lazy", mount_point], check=True)
+    return mount_point
+
+
 def mount_small_disks(cluster, *node_indexes, size_mib=200):
     """Restarts each node with its data on a tmpfs, of which it keeps 128 MiB free."""
-    enter_mount_namespace()
     for index in node_indexes:
         mount_point = cluster.get_node_directory(index) / "mount"
-        mount_point.mkdir()
-        options = ["-t", "tmpfs", "-o", f"size={size_mib}m"]
-        subprocess.run(["mount", *options, "tmpfs", mount_point], check=True)
-        cluster.exit_stack.callback(subprocess.run, ["umount", "--lazy", mount_point], check=True)
+        mount_tmpfs(cluster, mount_point, f"size={size_mib}m")
         cluster.kill_node(index)
         shutil.move(cluster.get_data_directory(index), mount_point / "data")
         cluster.configure_node(index, data_directory="mount/data", disk_share=1)

@@ -1,0 +1,83 @@
+"""Jobs, waits and interrupts of the Python client."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import parareal
+import pytest
+from support.command_models import COUNTER_MODEL, write_counter_job
+from support.compute_nodes import start_compute_nodes
+from support.harness import BINARY_DIRECTORY, REPOSITORY, poll_until, wait_until
+from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.scenarios import assert_promise, known_issue
+
+FETCH_SCRIPT = """
+import signal, sys, parareal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+config_path, executable, run_id, output_path = sys.argv[1:]
+run = parareal.Client(config_path, executable=executable).get_run(run_id)
+run.fetch_netcdf(output_path, every=90)
+"""
+
+
+@pytest.fixture(autouse=True)
+def select_model_interpreter(monkeypatch):
+    monkeypatch.setenv("PARAREAL_PYTHON", sys.executable)
+
+
+def make_python_client(cluster):
+    return parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
+
+
+@known_issue("wrong-220")
+def test_run_that_awaited_its_first_node_is_complete(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--solve-slots", 0)
+    write_slab_python_model(tmp_path)
+    job = SLAB_JOB | {"model": {"source": tmp_path / "slab.model.py"}}
+    run = make_python_client(cluster).submit_job(job)
+    start_compute_nodes(cluster, 1)
+    cluster.run("wait", run.run_id)
+    try:
+        run.wait_until_complete()
+    except parareal.RunFailedError as error:
+        assert_promise(False, error)
+
+
+@known_issue("promise-168")
+def test_model_directory_is_relative_to_the_working_directory(cluster, tmp_path, monkeypatch):
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", {"name": "counter"}))
+    monkeypatch.chdir(tmp_path)
+    model = {"name": "counter", "directory": COUNTER_MODEL["directory"]}
+    job = {"steps": 8, "slices": 4, "continue_from": run_id, "model": model}
+    try:
+        make_python_client(cluster).submit_job(job).wait_until_complete()
+    except parareal.RefusedError as error:
+        assert "directory" in str(error)
+        assert_promise(False, error)
+
+
+@known_issue("promise-166", is_race=True)
+def test_interrupted_fetch_removes_its_temporary_file(cluster, tmp_path):
+    write_slab_python_model(tmp_path, step_body="time.sleep(0.05)")
+    job = {"steps": 100, "slices": 1, "model": {"source": tmp_path / "slab.model.py"}}
+    run_id = make_python_client(cluster).submit_job(job).run_id
+    cluster.run("wait", run_id)
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    arguments = [cluster.config_path, BINARY_DIRECTORY / "parareal", run_id]
+    with subprocess.Popen(
+        [sys.executable, "-B", "-c", FETCH_SCRIPT, *arguments, output_directory / "run.nc"],
+        env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python")},
+        start_new_session=True,
+    ) as process:
+        wait_until(lambda: os.listdir(output_directory))
+        time.sleep(2)  # The regeneration of step 90 takes 4.5 s.
+        os.killpg(process.pid, signal.SIGINT)
+
+    def list_temporary_names():
+        return set(os.listdir(output_directory)) - {"run.nc"}
+
+    assert_promise(poll_until(lambda: not list_temporary_names(), 5), list_temporary_names())

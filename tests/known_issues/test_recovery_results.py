@@ -1,0 +1,142 @@
+"""The runs, data sets and directories that `cluster recover` leaves."""
+
+import collections
+import shutil
+import tarfile
+
+from support import faults
+from support.data_sets import import_forcing, write_forced_job, write_forcing
+from support.harness import REPOSITORY, Cluster, poll_until, wait_until
+from support.run_records import restart_with_keys
+from support.scenarios import (
+    HEARTBEAT_OPTIONS,
+    SLEEPING_JOB,
+    TINY_JOB,
+    assert_promise,
+    complete_on_node,
+    known_issue,
+    submit_to_node,
+)
+
+
+@known_issue("wrong-201")
+def test_retry_after_a_merge_has_the_job_of_its_source(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+
+    def submit_and_cancel(seed):
+        model = TINY_JOB["model"] | {"seed": seed}
+        run_id = submit_to_node(cluster, 0, SLEEPING_JOB | {"model": model})
+        cluster.run("cancel", run_id)
+        return run_id
+
+    cluster.stop_nodes()
+    backup_directories = [faults.snapshot_disk(cluster, index) for index in range(2)]
+    cluster.start_nodes()
+    run_id = submit_and_cancel(seed=1)
+    cluster.run("retry", run_id)
+    cluster.run("delete", run_id)
+    cluster.stop_nodes()
+    for index, backup_directory in enumerate(backup_directories):
+        shutil.copytree(cluster.get_data_directory(index), tmp_path / f"replaced-{index}")
+        (backup_directory / "needs_recovery").touch()
+        faults.restore_disk(cluster, index, backup_directory)
+    cluster.recover()
+    cluster.start_nodes()
+    assert submit_and_cancel(seed=2) == run_id
+    cluster.stop_nodes()
+    cluster.recover("--merge", *tmp_path.glob("replaced-*"))
+    cluster.start_nodes()
+    retry_ids = cluster.run("retry", run_id, exit_code=None).stdout.split()
+    digests = {cluster.read_json("status", i)["problem_sha256"] for i in [run_id, *retry_ids]}
+    assert_promise(len(digests) == 1, digests)
+
+
+@known_issue("loss-211")
+def test_repeated_recovery_keeps_every_record(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, ["first", "second", "third", "first", "first"])
+    cluster.run("cluster", "drain", "node-3", "node-4")
+    run_ids = [complete_on_node(cluster, 0, request_id=f"run-{index}") for index in range(12)]
+    for run_id in run_ids:
+        assert set(cluster.get_status(run_id)["record_holders"]) == {"node-0", "node-1", "node-2"}
+    cluster.run("cluster", "resume", "node-3", "node-4")
+    cluster.stop_nodes()
+    for index in (1, 2):
+        faults.wipe_disk(cluster, index)
+    faults.mount_tmpfs(cluster, cluster.get_node_directory(1) / "mount", "size=200m")
+    cluster.configure_node(1, data_directory="mount/data")
+    cluster.get_data_directory(1).mkdir()
+    assert not cluster.recover("--dry-run")["lost_runs"]
+    filler_path = faults.fill_disk(cluster, 1, free_mib=0)
+    process = cluster.run("cluster", "recover", "--directory", cluster.directory, exit_code=None)
+    assert process.returncode != 0
+    filler_path.unlink()
+    lost_runs = cluster.recover()["lost_runs"]
+    assert_promise(not lost_runs, lost_runs)
+
+
+@known_issue("loss-212")
+def test_repeated_import_of_a_lost_data_set_is_needed_by_its_runs(start_cluster, tmp_path):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    # Each record then has three holders: node-0, node-1 and one other.
+    faults.assign_failure_domains(cluster, ["first", "second", "third", "third", "third"])
+    write_forcing(tmp_path, day_count=4)
+    import_forcing(cluster, tmp_path)
+    job_path = write_forced_job(tmp_path, {"data_set": "forcing"}, steps=2, slices=1)
+    cluster.run("wait", *[cluster.submit(job_path) for _ in range(12)])
+    cluster.stop_nodes()
+    for index in (0, 1):
+        faults.wipe_disk(cluster, index)
+
+    def is_lost_without(node_index):
+        report = cluster.recover("--dry-run", "--without", f"node-{node_index}")
+        return report["data_sets"][0]["state"] == "lost"
+
+    faults.wipe_disk(cluster, next(filter(is_lost_without, range(2, 5))))
+    assert cluster.recover()["runs"]
+    cluster.start_nodes()
+    import_forcing(cluster, tmp_path)
+    process = cluster.run("input", "delete", "forcing", exit_code=None)
+    assert_promise(process.returncode != 0, "the inputs of the recovered runs were deleted")
+
+
+@known_issue("promise-213")
+def test_reopened_runs_return_to_the_queue(start_cluster, tmp_path):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    restart_with_keys(cluster, max_started_runs=1)
+    run_ids = [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(6)]
+
+    def count_states():
+        return collections.Counter(cluster.get_status(run_id).get("state") for run_id in run_ids)
+
+    wait_until(lambda: count_states()["queued"] >= 4)
+    cluster.stop_nodes()
+    retired_directories = [
+        shutil.move(cluster.get_data_directory(index), tmp_path / f"retired-{index}")
+        for index in (1, 2)
+    ]
+    cluster.start_nodes()
+    wait_until(lambda: count_states()["failed"] == len(run_ids))
+    cluster.stop_nodes()
+    cluster.recover("--merge", *retired_directories)
+    cluster.start_nodes()
+    assert_promise(not poll_until(lambda: count_states()["running"] > 2, 5), count_states())
+
+
+@known_issue("promise-214")
+def test_refused_backup_is_not_migrated(start_cluster, tmp_path):
+    with tarfile.open(REPOSITORY / "tests/upgrade/releases/0.4.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    cluster = start_cluster(1)
+    cluster.stop_nodes()
+    faults.restore_disk(cluster, 0, Cluster(tmp_path / "cluster").get_data_directory(0))
+    (cluster.get_data_directory(0) / "needs_recovery").touch()
+
+    def read_format_version():
+        header = (cluster.get_data_directory(0) / "metadata.sqlite").read_bytes()
+        return int.from_bytes(header[60:64], "big")  # SQLite's user_version.
+
+    stored_version = read_format_version()
+    assert cluster.start_node(0).wait(60) != 0
+    assert "needs_recovery" in cluster.read_log(0)
+    assert_promise(read_format_version() == stored_version, read_format_version())

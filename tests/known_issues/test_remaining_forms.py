@@ -1,0 +1,124 @@
+"""Further forms of bugs whose first form is fixed."""
+
+import numpy as np
+import xarray
+from support import faults
+from support.command_models import write_counter_job
+from support.harness import write_job
+from support.model_builders import SLAB_JOB, compile_slab_plugin, write_script
+from support.netcdf_files import STILL_LAYER, make_dataset, make_input, read_initial_state
+from support.scenarios import TINY_JOB, assert_promise, known_issue
+
+
+@known_issue("input-100")
+def test_few_zero_fill_values_in_cold_water_need_a_key(tmp_path):
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(4, lat=axis, lon=axis)
+    dataset.thetao[0, 10:13, 10:14] = 0
+    result, messages = read_initial_state(tmp_path, dataset, exit_code=None)
+    assert_promise("missing_value" in messages, result.temperature.min().item())
+
+
+@known_issue("input-125")
+def test_months_of_one_year_do_not_repeat(client, tmp_path):
+    dataset = make_dataset(np.arange(10, 22).reshape(-1, 1, 1, 1)).rename(time="month")
+    dataset.assign_coords(month=np.arange(1, 13), year=2010).to_netcdf(tmp_path / "input.nc")
+    model = STILL_LAYER | {"inputs": {"surface_temperature": make_input()}}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+    process = client.run("serial", job_path, "--output", tmp_path / "out.nc", exit_code=None)
+    assert_promise(process.returncode != 0, "the months of 2010 force a job of 2019")
+
+
+@known_issue("input-128")
+def test_time_key_of_a_steady_input_is_refused(client, tmp_path):
+    make_dataset(10).to_netcdf(tmp_path / "input.nc")
+    model = STILL_LAYER | {"inputs": {"surface_temperature": make_input(time_stamp="end")}}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+    process = client.run("serial", job_path, "--output", tmp_path / "out.nc", exit_code=None)
+    assert_promise("time_stamp" in process.stderr, process.stderr)
+
+
+@known_issue("loss-164")
+def test_fetch_keeps_a_chunk_that_the_user_has_changed(cluster, make_job, tmp_path):
+    arguments = ["fetch", cluster.complete_run(make_job(**TINY_JOB)), "--output", tmp_path / "a.zarr"]
+    cluster.run(*arguments)
+    chunk_path = max((tmp_path / "a.zarr/temperature").glob("[0-9]*"))
+    chunk_path.write_bytes(b"changed by the user")
+    cluster.run(*arguments, exit_code=None)
+    assert_promise(chunk_path.read_bytes() == b"changed by the user", chunk_path)
+
+
+@known_issue("loss-165")
+def test_failed_run_in_process_writes_its_finished_slices(client, make_job, tmp_path):
+    compile_slab_plugin(tmp_path, "if (first_step_index >= 6) return 1; state[0] += step_count;")
+    job_path = make_job(**SLAB_JOB | {"model": {"source": str(tmp_path / "slab.so")}})
+    options = ["--in-process", "--output", tmp_path / "results"]
+    process = client.run("run", job_path, *options, exit_code=None)
+    assert process.returncode != 0
+    assert_promise(list(tmp_path.glob("results/*.nc")), process.stderr)
+
+
+@known_issue("wrong-160")
+def test_failed_ensemble_fetch_does_not_mix_two_ensembles(cluster, tmp_path):
+    def complete_ensemble(name, increments):
+        ensemble = {"values": {"model": {"variables": {"increment": increments}}}}
+        job_path = write_counter_job(tmp_path / f"{name}.toml", ensemble=ensemble)
+        cluster.run("wait", *cluster.run("submit", job_path).stdout.split())
+
+    def read_first_output(member_index):
+        return (directory / f"member_00{member_index}/slice_00000/outputs/sum_1.txt").read_text()
+
+    directory = tmp_path / "result"
+    complete_ensemble("earlier", [1, 2])
+    complete_ensemble("later", [3, 4])
+    cluster.run("fetch", "--ensemble", "earlier", "--output", directory)
+    # An edited file makes the fetch of the second member fail.
+    (directory / "member_001/slice_00000/outputs/sum_2.txt").write_text("edited\n")
+    process = cluster.run("fetch", "--ensemble", "later", "--output", directory, exit_code=None)
+    assert process.returncode != 0
+    outputs = [int(read_first_output(index)) for index in range(2)]
+    assert_promise(outputs in ([1, 2], [3, 4]), outputs)
+
+
+@known_issue("wrong-181")
+def test_repeated_ensemble_has_every_setting_of_its_earlier_members(cluster, make_job, tmp_path):
+    def complete_ensemble(values):
+        keys = {"name": "extended", "slices": 4, "model": TINY_JOB["model"] | {"dt_s": 600}}
+        job_path = make_job(**keys, ensemble={"values": values})
+        job_path.write_text(job_path.read_text().replace("steps = 4000", 'duration = "1 day"'))
+        cluster.run("wait", *cluster.run("submit", job_path, "--request-id", "more").stdout.split())
+
+    complete_ensemble({"model": {"seed": [1]}})
+    complete_ensemble({"duration": ["1 day", "2 days"], "model": {"seed": [1]}})
+    cluster.run("fetch", "--ensemble", "extended", "--output", tmp_path / "result.nc")
+    durations = xarray.load_dataset(tmp_path / "result.nc")["duration"].values.tolist()
+    assert_promise(durations[0] == "1 day", durations)
+
+
+@known_issue("security-100")
+def test_token_that_was_revoked_after_a_backup_stays_revoked(start_cluster):
+    cluster = start_cluster(2)
+    cluster.run("token", "issue", "analyst")
+    cluster.stop_nodes()
+    backup_directories = [faults.snapshot_disk(cluster, index) for index in range(2)]
+    cluster.start_nodes()
+    cluster.run("token", "revoke", "analyst")
+    cluster.stop_nodes()
+    for index, backup_directory in enumerate(backup_directories):
+        faults.restore_disk(cluster, index, backup_directory)
+    cluster.recover()
+    cluster.start_nodes()
+    tokens = cluster.read_json("token", "list")["tokens"]
+    assert_promise(not tokens, tokens)
+
+
+@known_issue("security-151")
+def test_bundling_does_not_run_the_interpreter_of_a_script(client, tmp_path):
+    canary_path, interpreter_path = tmp_path / "canary", tmp_path / "bin/python3"
+    write_script(interpreter_path, f': > {canary_path}\nexec /usr/bin/python3 "$@"')
+    job_path = write_counter_job(tmp_path / "job.toml")
+    script_path = tmp_path / "counter/unused.py"
+    script_path.write_text(f"#!{interpreter_path}\n")
+    script_path.chmod(0o755)
+    client.run("model", "check", job_path, exit_code=None)
+    assert_promise(not canary_path.exists(), "the interpreter ran outside a sandbox")

@@ -1,0 +1,46 @@
+"""Wrong results of models and files that violate an assumption which no check enforces."""
+
+import numpy as np
+from support.command_models import COUNTER_SCRIPT, read_files, write_counter_job
+from support.harness import read_state
+from support.model_builders import SLAB_JOB, write_slab_python_model, compile_library
+from support.netcdf_files import make_dataset, read_initial_state
+from support.scenarios import assert_promise, known_issue
+
+
+@known_issue("wrong-46")
+def test_late_dependence_on_restarts_is_refused(client, tmp_path):
+    """A launch that starts at step 16 adds 1, which changes no name, size or layout."""
+    statement = "if [ $step = 16 ]; then sum=$((sum + 1)); fi\nwhile"
+    script = COUNTER_SCRIPT.replace("while", statement)
+    job_path = write_counter_job(tmp_path / "job.toml", script=script, steps=20, slices=10)
+    process = client.run("serial", job_path, "--output", tmp_path / "result", exit_code=None)
+    if process.returncode != 0:
+        assert "restarting changes" in process.stderr
+        return
+    (content,) = read_files(tmp_path / "result", "*/outputs/sum_20.txt").values()
+    assert_promise(int(content) == 60, content)
+
+
+@known_issue("wrong-27")
+def test_library_that_a_model_loads_keeps_its_own_symbols(
+    client, make_job, model_directory, model_environment, tmp_path
+):
+    """The library is outside the bundle, like one that the model compiles while it runs."""
+    library_path = tmp_path / "physics.so"
+    compile_library(library_path, "int daylight = 7;\nint get_daylight(void) { return daylight; }")
+    step_body = f'heat[:] = ctypes.CDLL("{library_path}").get_daylight()'
+    write_slab_python_model(model_directory, step_body, header="import ctypes")
+    client.environment = model_environment
+    client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw")
+    state = read_state(tmp_path / "raw/slice_00003.f64")
+    assert_promise(state[0] == 7, state)
+
+
+@known_issue("input-11")
+def test_land_that_is_filled_with_minus_one_needs_a_key(tmp_path):
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(20 + axis / 10, lat=axis, lon=axis)
+    dataset.thetao[0, :15, :15] = -1
+    result, messages = read_initial_state(tmp_path, dataset, exit_code=None)
+    assert_promise("missing_value" in messages, result.temperature.min().item())
