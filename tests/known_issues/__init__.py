@@ -1,1 +1,1 @@
-"""Expected failures: one or more tests for each known issue of docs/known-issues.md."""
+"""Expected failures: one or more tests for each known issue of README.md."""

@@ -113,6 +113,8 @@ def test_last_step_of_a_predecessor_is_not_perturbed(cluster, make_job, tmp_path
     options = ["--step", TINY_JOB["steps"], "--raw"]
     cluster.run("fetch", first_id, *options, tmp_path / "expected")
     cluster.run("fetch", run_id, "--chain", *options, tmp_path / "actual")
-    expected_digests, digests = (compute_digests(tmp_path / name) for name in ("expected", "actual"))
+    expected_digests, digests = (
+        compute_digests(tmp_path / name) for name in ("expected", "actual")
+    )
     assert expected_digests
     assert_promise(digests == expected_digests, digests)

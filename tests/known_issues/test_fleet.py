@@ -7,7 +7,8 @@ import shutil
 from support import faults
 from support.command_models import write_command_job, write_counter_job
 from support.compute_nodes import list_members, start_compute_nodes
-from support.harness import poll_until, wait_until
+from support.harness import is_process_running, poll_until, wait_until
+from support.model_builders import SLAB_JOB, write_slab_python_model
 from support.run_records import restart_with_keys
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
@@ -15,6 +16,7 @@ from support.scenarios import (
     SLEEPING_JOB,
     TINY_JOB,
     assert_promise,
+    kill_nodes,
     known_issue,
     submit_to_node,
 )
@@ -139,3 +141,41 @@ def test_continuation_survives_a_slow_transfer_of_its_bundle(start_cluster, tmp_
     client.run("release", run_id)
     error = poll_until(lambda: cluster.get_status(run_id).get("error"), 20)
     assert_promise(not error, error)
+
+
+@known_issue("promise-170", is_race=True)
+def test_gangs_fit_into_the_memory_of_their_node(
+    start_cluster, make_job, model_environment, tmp_path
+):
+    """Each tile marks its share of the state in a file while it runs, and allocates nothing."""
+    members = f"""
+    def advance_tile(self, state, first_step_index, step_count, tile):
+        path = pathlib.Path(f"{tmp_path}/tile-{{os.getpid()}}-{{state['heat'].size}}")
+        path.touch()
+        time.sleep(0.1 * step_count)
+        path.unlink()
+        return self.advance_fine(state, first_step_index, step_count)
+"""
+    write_slab_python_model(tmp_path / "model", members=members)
+    cluster = start_cluster(3, "--solve-slots", 0, environment=model_environment)
+    keys = SLAB_JOB | {"steps": 2000, "model": {"source": str(tmp_path / "model/slab.model.py")}}
+    for _ in range(3):
+        cluster.submit(make_job(**keys, memory_gib=0.4, splitting=True))
+    start_compute_nodes(cluster, 1, "--memory-gib", 0.6, slot_count=3)
+
+    def sum_memory_gib():
+        tiles = [path.name.split("-")[1:] for path in tmp_path.glob("tile-*")]
+        return sum(0.4 * int(size) / 2 for pid, size in tiles if is_process_running(pid))
+
+    wait_until(sum_memory_gib)
+    assert_promise(not poll_until(lambda: sum_memory_gib() > 0.6, 10), sum_memory_gib())
+
+
+@known_issue("hang-101")
+def test_one_of_nine_silent_nodes_can_be_removed(start_cluster):
+    cluster = start_cluster(24, "--solve-slots", 0)
+    kill_nodes(cluster, *range(15, 24))
+    cluster.wait_until_connected(range(15))
+    arguments = ["cluster", "remove", "node-23", "--retry-timeout", 5]
+    process = cluster.make_client(0).run(*arguments, exit_code=None)
+    assert_promise(process.returncode == 0, process.stderr)

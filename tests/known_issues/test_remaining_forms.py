@@ -40,7 +40,12 @@ def test_time_key_of_a_steady_input_is_refused(client, tmp_path):
 
 @known_issue("loss-164")
 def test_fetch_keeps_a_chunk_that_the_user_has_changed(cluster, make_job, tmp_path):
-    arguments = ["fetch", cluster.complete_run(make_job(**TINY_JOB)), "--output", tmp_path / "a.zarr"]
+    arguments = [
+        "fetch",
+        cluster.complete_run(make_job(**TINY_JOB)),
+        "--output",
+        tmp_path / "a.zarr",
+    ]
     cluster.run(*arguments)
     chunk_path = max((tmp_path / "a.zarr/temperature").glob("[0-9]*"))
     chunk_path.write_bytes(b"changed by the user")
@@ -89,7 +94,7 @@ def test_repeated_ensemble_has_every_setting_of_its_earlier_members(cluster, mak
         cluster.run("wait", *cluster.run("submit", job_path, "--request-id", "more").stdout.split())
 
     complete_ensemble({"model": {"seed": [1]}})
-    complete_ensemble({"duration": ["1 day", "2 days"], "model": {"seed": [1]}})
+    complete_ensemble({"duration": ["1 day", "2 days"], "model": {"seed": [1, 2]}})
     cluster.run("fetch", "--ensemble", "extended", "--output", tmp_path / "result.nc")
     durations = xarray.load_dataset(tmp_path / "result.nc")["duration"].values.tolist()
     assert_promise(durations[0] == "1 day", durations)
