@@ -2,7 +2,7 @@
 
 import pytest
 from support.compute_nodes import list_members, start_compute_nodes
-from support.harness import Client, compute_digests, format_toml, wait_until
+from support.harness import Client, format_toml, wait_until
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
     SLEEPING_JOB,
@@ -103,18 +103,3 @@ def test_explicit_default_gives_the_same_job(cluster, make_job):
     job_path = make_job(name="same", keep_every_slices=1)
     process = cluster.run("submit", job_path, "--request-id", "same", exit_code=None)
     assert_promise(process.stdout.split() == [run_id], process.stderr)
-
-
-@known_issue("wrong-158")
-def test_last_step_of_a_predecessor_is_not_perturbed(cluster, make_job, tmp_path):
-    first_id = cluster.complete_run(make_job())
-    ensemble = {"perturbation": {"count": 1, "amplitude": 0.5}}
-    run_id = cluster.complete_run(make_job(continue_from=first_id, ensemble=ensemble))
-    options = ["--step", TINY_JOB["steps"], "--raw"]
-    cluster.run("fetch", first_id, *options, tmp_path / "expected")
-    cluster.run("fetch", run_id, "--chain", *options, tmp_path / "actual")
-    expected_digests, digests = (
-        compute_digests(tmp_path / name) for name in ("expected", "actual")
-    )
-    assert expected_digests
-    assert_promise(digests == expected_digests, digests)

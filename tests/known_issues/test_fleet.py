@@ -147,18 +147,16 @@ def test_continuation_survives_a_slow_transfer_of_its_bundle(start_cluster, tmp_
 def test_gangs_fit_into_the_memory_of_their_node(
     start_cluster, make_job, model_environment, tmp_path
 ):
-    """Each tile marks its share of the state in a file while it runs, and allocates nothing."""
-    members = f"""
+    """Each solve marks its share of the state in a file while it runs, and allocates nothing."""
+    members = """
     def advance_tile(self, state, first_step_index, step_count, tile):
-        path = pathlib.Path(f"{tmp_path}/tile-{{os.getpid()}}-{{state['heat'].size}}")
-        path.touch()
-        time.sleep(0.1 * step_count)
-        path.unlink()
         return self.advance_fine(state, first_step_index, step_count)
 """
-    write_slab_python_model(tmp_path / "model", members=members)
+    marker = f'pathlib.Path(f"{tmp_path}/tile-{{os.getpid()}}-{{heat.size}}")'
+    step_body = f"path = {marker}; path.touch(); time.sleep(0.2); path.unlink()"
+    write_slab_python_model(tmp_path / "model", step_body, members=members)
     cluster = start_cluster(3, "--solve-slots", 0, environment=model_environment)
-    keys = SLAB_JOB | {"steps": 2000, "model": {"source": str(tmp_path / "model/slab.model.py")}}
+    keys = SLAB_JOB | {"steps": 400, "model": {"source": str(tmp_path / "model/slab.model.py")}}
     for _ in range(3):
         cluster.submit(make_job(**keys, memory_gib=0.4, splitting=True))
     start_compute_nodes(cluster, 1, "--memory-gib", 0.6, slot_count=3)

@@ -1,15 +1,14 @@
 """Input files that are misread, or refused although they are unambiguous."""
 
 import numpy as np
+from support.harness import write_job
 from support.netcdf_files import (
     STILL_LAYER,
     make_dataset,
     make_input,
     make_records,
     read_initial_state,
-    solve_job,
 )
-from support.harness import write_job
 from support.scenarios import assert_promise, known_issue
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 from support.command_models import COUNTER_SCRIPT, read_files, write_counter_job
 from support.harness import read_state
-from support.model_builders import SLAB_JOB, write_slab_python_model, compile_library
+from support.model_builders import SLAB_JOB, compile_library, write_slab_python_model
 from support.netcdf_files import make_dataset, read_initial_state
 from support.scenarios import assert_promise, known_issue
 
