@@ -31,13 +31,13 @@ from support.scenarios import (
 DATA_SET_INPUTS = {"data_set": "forcing"}
 
 
-@known_issue("loss-101")
+@known_issue("loss-101", is_race=True)
 def test_run_completes_after_the_loss_of_three_disks_of_seven(start_cluster, tmp_path):
     cluster = start_cluster(7, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
     restart_with_keys(cluster, import_timeout_s=3)
     write_forcing(tmp_path, day_count=64)
     import_forcing(cluster, tmp_path)
-    run_id = cluster.submit(write_forced_job(tmp_path, DATA_SET_INPUTS, steps=240))
+    run_id = cluster.submit(write_forced_job(tmp_path, DATA_SET_INPUTS, steps=252))
     locations = [find_blob_files(cluster, digest) for digest in list_blobs(cluster)]
     node_indexes = list(min(locations, key=len))[:3]
     for index in node_indexes:

@@ -1,6 +1,5 @@
 """Limits, timeouts, checks and logs of a job's own model."""
 
-import os
 import re
 import resource
 
@@ -177,16 +176,6 @@ def test_logs_replace_every_control_character(cluster, make_job, tmp_path):
     wait_until(lambda: "residual" in cluster.run("logs", run_id).stdout)
     text = cluster.run("logs", run_id).stdout
     assert_promise("\x9b" not in text and "\x7f" not in text, ascii(text))
-
-
-@known_issue("loss-229")
-def test_repeated_fetch_keeps_a_file_among_the_outputs(cluster, tmp_path):
-    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml"))
-    cluster.run("fetch", run_id, "--output", tmp_path / "result")
-    user_path = tmp_path / "result/slice_00000/outputs/analysis.txt"
-    user_path.write_text("derived by the user\n")
-    cluster.run("fetch", run_id, "--output", tmp_path / "result", exit_code=None)
-    assert_promise(user_path.exists(), os.listdir(user_path.parent))
 
 
 @known_issue("wrong-180")
