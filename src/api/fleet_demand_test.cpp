@@ -81,8 +81,11 @@ TEST_F(FleetDemandTest, StorageSlotsCountOnlyIfTheyCanSolveTheRun) {
   const pb::MemberStatus capable_member = member;
   EXPECT_EQ(get_demand().compute_slot_count, 0);
   const std::vector<std::function<void()>> defects{
-      [&] { member.clear_models(); }, [&] { member.set_memory_bytes(kGib); },
-      [&] { member.set_is_disk_full(true); }, [&] { member.set_is_alive(false); },
+      [&] { member.clear_models(); },
+      [&] { member.set_memory_bytes(kGib); },
+      [&] { member.set_is_disk_full(true); },
+      [&] { member.set_free_disk_bytes(1); },
+      [&] { member.set_is_alive(false); },
       [&] { member.add_model_faults()->set_model_id(member.models(0)); }};
   for (const auto& add_defect : defects) {
     member = capable_member;
