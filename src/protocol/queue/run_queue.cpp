@@ -68,16 +68,29 @@ RunQueue::RunQueue(NodeContext& context) : context_(context) {
   });
 }
 
-Result<bool> RunQueue::begin_submission() {
+Result<bool> RunQueue::begin_submission(const std::string& run_id) {
+  std::erase_if(submissions_, [&](const auto& entry) {
+    return context_.catalog.find(entry.first) != nullptr ||
+           (entry.second.attempt_count == 0 &&
+            context_.runtime.has_elapsed(entry.second.possibly_created_at, kUnpublishedRunTimeout));
+  });
+  const auto other_count = static_cast<int>(submissions_.size() - submissions_.count(run_id));
   const pb::QueueStatus status = get_status();
-  const int active_count = status.queued_count() + status.started_count() + submission_count_;
+  const int active_count = status.queued_count() + status.started_count() + other_count;
   if (active_count >= status.active_limit()) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the cluster has {} started or queued runs; the limit is max_active_runs={}",
                       active_count, status.active_limit());
   }
-  ++submission_count_;
+  ++submissions_[run_id].attempt_count;
   return active_count >= status.started_limit();
+}
+
+void RunQueue::end_submission(const std::string& run_id, bool may_exist) {
+  const auto entry = submissions_.find(run_id);
+  if (entry == submissions_.end()) return;
+  --entry->second.attempt_count;
+  if (may_exist) entry->second.possibly_created_at = context_.runtime.get_time();
 }
 
 pb::QueueStatus RunQueue::get_status() const {

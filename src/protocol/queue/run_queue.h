@@ -13,6 +13,8 @@
 
 namespace parareal {
 
+inline constexpr Intervals kUnpublishedRunTimeout{30};
+
 // Whether most of the holders that are not retired are alive.
 bool can_change_register(const Membership& membership, const pb::RunSummary& summary);
 
@@ -30,8 +32,9 @@ class RunQueue {
 
   // Fails if the cluster is at its limit of active runs. Otherwise returns whether the new
   // run must await its start; call `end_submission` once it is created or refused.
-  Result<bool> begin_submission();
-  void end_submission() { --submission_count_; }
+  Result<bool> begin_submission(const std::string& run_id);
+  // If the run `may_exist`, it counts until the catalog has it, or for kUnpublishedRunTimeout.
+  void end_submission(const std::string& run_id, bool may_exist);
 
   pb::QueueStatus get_status() const;
   // The first `count` runs of the queue. Those with is_start_blocked are its last.
@@ -50,6 +53,11 @@ class RunQueue {
     double nominal_work_ahead;
   };
 
+  struct Submission {
+    int attempt_count = 0;  // Of those in progress.
+    Instant possibly_created_at = kDistantPast;
+  };
+
   int get_started_limit() const;
   bool is_blocked_by_predecessor(const pb::RunIndexEntry& entry) const;
   bool is_blocked_by_lost_part(const pb::RunSummary& summary) const;
@@ -60,7 +68,7 @@ class RunQueue {
 
   NodeContext& context_;
   StartHandler start_handler_;
-  int submission_count_ = 0;
+  std::map<std::string, Submission> submissions_;  // By run ID.
   // All as of the latest update.
   std::vector<Position> positions_;    // In order of run ID.
   std::vector<int> position_indexes_;  // In the order of the queue.

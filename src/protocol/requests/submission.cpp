@@ -264,12 +264,13 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, 
     return;
   }
   value->mutable_summary()->set_thinned_slice_count(request.submit().thinned_slice_count());
-  const Result<bool> awaits_start = queue.begin_submission();
+  const Result<bool> awaits_start = queue.begin_submission(run_id);
   if (!awaits_start) return handler(make_error_response(awaits_start.error()));
   value->mutable_summary()->set_awaits_start(*awaits_start);
   update_index_entry(*value);
-  const auto respond = [&queue, handler = std::move(handler)](pb::ClientResponse response) {
-    queue.end_submission();
+  const auto respond = [&queue, run_id, handler = std::move(handler)](pb::ClientResponse response) {
+    queue.end_submission(run_id, /*may_exist=*/response.error_code() == 0 ||
+                                     has_error(response, ErrorCode::kUnavailable));
     handler(std::move(response));
   };
   std::make_shared<Creation>(context, blobs, loads, std::move(*value), request, respond)->start();
