@@ -14,6 +14,7 @@ which could be ten minutes, and so outlast the node's idle timeout.
 **Rejected.** An error for a run whose holders are mostly dead: that may last all night, and would freeze the fleet for all other runs. Such a run is omitted, as in the queue.
 Reading the ended runs for lost slices takes time in proportion to the history. A repair that is refused five times in spite of a solver no longer counts, or a lost input would keep a machine forever.
 
-**Cost.** A slow cluster answers 503 more often.
+**Cost.** A slow cluster answers 503 more often. A healthy night of 150 sleeping runs on 12 slots, with the demand polled every 0.2 s, had no 503. In alternating runs on a shared
+host, it took 16.8, 16.7 and 18.8 s, against 16.9, 17.6 and 24.7 s with 0.5.0.
 
 **Tests.** `FleetDemandTest`, `FleetFailureTest.LostSliceOfACompleteRunAsksForASlotUntilItIsRecomputed`.
