@@ -1,5 +1,7 @@
 """No date, depth, packing or key that a file or a job declares is dropped."""
 
+from pathlib import Path
+
 import netCDF4
 import numpy as np
 import pytest
@@ -139,3 +141,33 @@ def test_period_of_a_flux_in_watts_is_refused(solver):
     dataset = make_dataset(100)
     dataset.thetao.attrs = {"units": "W/m2", "positive": "down"}
     assert "has no effect" in solver.read_refusal(write_flux(solver, dataset, period_s=3600))
+
+
+def test_day_of_year_beside_a_reference_time_is_no_lead_time(solver: CommandSolver) -> None:
+    dataset = make_series(np.arange(1, 366) / 10, np.arange(1, 366), "dayofyear")
+    solver.write_input(dataset.assign_coords(reftime=np.datetime64("2001-01-01", "ns")))
+    assert solver.read_forcing("2021-01-20 12:00:00") == 2
+
+
+@pytest.mark.parametrize(
+    ("day", "history", "is_annual_mean"),
+    [
+        (182.6, "ncwa -a time months.nc input.nc", True),
+        (182.5, "ncwa -a time -d time,182 days.nc input.nc", False),
+        (196.5, "ncwa -a time july.nc input.nc", False),
+    ],
+)
+def test_unnamed_time_of_year_gives_no_date_without_a_key(
+    tmp_path: Path, day: float, history: str, is_annual_mean: bool
+) -> None:
+    attributes = {"units": "days since 0001-01-01", "calendar": "noleap", "modulo": " "}
+    dataset = add_unnamed_scalar(make_dataset(10), "time", day, **attributes)
+    dataset.thetao.attrs["cell_methods"] = "time: mean"
+    dataset.attrs["history"] = history
+    result, message = read_initial_state(tmp_path, dataset, exit_code=0 if is_annual_mean else 2)
+    if is_annual_mean:
+        assert str(result.time.values[0]) == "0001-01-01 00:00:00"
+    else:
+        select_choices(message, start_date="0001-01-01")
+        result, _ = read_initial_state(tmp_path, dataset, {"convention": "monthly-means"})
+        assert result.time.values[0].month == 7

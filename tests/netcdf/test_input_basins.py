@@ -214,6 +214,29 @@ def test_separate_bathymetry_does_not_bypass_max_dry_fraction(workspace: Workspa
     assert "max_dry_fraction" in workspace.read_refusal({"data_set": names})
 
 
+@pytest.mark.parametrize(
+    ("name", "keys", "is_accepted"),
+    [
+        ("initial_temperature", {"max_dry_fraction": 0.6}, True),
+        ("bathymetry", {"max_dry_fraction": 0.6}, True),
+        ("initial_temperature", {"allow_missing": True}, True),
+        ("initial_temperature", {"max_dry_fraction": 0.1}, False),
+    ],
+)
+def test_separate_imports_keep_their_limit_of_dry_water(
+    workspace: Workspace, name: str, keys: Table, is_accepted: bool
+) -> None:
+    inputs = {"bathymetry": make_input("floor"), "initial_temperature": make_input("narrow")}
+    inputs[name] |= keys
+    names = [workspace.import_inputs({name: table}) for name, table in inputs.items()]
+    if is_accepted:
+        expected = workspace.solve(inputs)
+        assert isinstance(expected, bytes), expected
+        assert workspace.solve({"data_set": names}) == expected
+    else:
+        assert "max_dry_fraction=0.1" in workspace.read_refusal({"data_set": names})
+
+
 def test_absent_depth_bounds_also_define_layers(workspace: Workspace) -> None:
     boundary = {"boundary_temperature": make_input("warm", path="bounded.nc")}
     names = [workspace.import_inputs(BASIN), workspace.import_inputs(boundary)]

@@ -1,7 +1,10 @@
 """Land that a file fills with zeros never becomes water."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
+import xarray
 from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
@@ -98,3 +101,44 @@ def test_zero_beside_missing_values_is_data(tmp_path):
     dataset = make_dataset(np.where(axis < 20, 8, 1), lat=axis, lon=axis)
     dataset.thetao[0, 10, 10:12] = [0, np.nan]
     assert read_initial_state(tmp_path, dataset)[0].temperature[0, 0, 10, 10] == 0
+
+
+def make_polar_basin(zero_cells: list[tuple[int, int, int]]) -> xarray.Dataset:
+    """Four levels at 0.2 degC, with zeros on the bathymetry's land and in `zero_cells`."""
+    is_land = np.broadcast_to(AXES["lon"] < 12, (4, 8))
+    dataset = make_dataset(np.where(is_land, 0, 0.2), depth=[5.0, 15, 25, 35], **AXES)
+    for cell in zero_cells:
+        dataset.thetao[cell] = 0
+    dataset["deptho"] = (("lat", "lon"), np.where(is_land, np.nan, 40), {"units": "m"})
+    return dataset
+
+
+@pytest.mark.parametrize("zero_cells", [[(3, 2, 5)], [(0, 2, 5), (1, 2, 5)], [(3, 1, 2)]])
+def test_zero_in_polar_water_is_data(
+    tmp_path: Path, zero_cells: list[tuple[int, int, int]]
+) -> None:
+    dataset = make_polar_basin(zero_cells)
+    result, _ = read_initial_state(tmp_path, dataset, {"land_value": 0})
+    np.testing.assert_array_equal(result.temperature[0, ..., 2:], dataset.thetao[..., 2:])
+
+
+def test_zero_that_may_be_land_or_data_needs_missing_value(tmp_path: Path) -> None:
+    dataset = make_polar_basin([(3, 2, 3), (3, 2, 7)])
+    dataset.thetao[..., 6:] *= 50
+    keys = {"max_dry_fraction": 0.1}
+    message = read_initial_state(tmp_path, dataset, keys | {"land_value": 0}, exit_code=2)[1]
+    assert "missing_value = []" in message
+    for missing_values, expected in ([], 0), ([0], np.nan):
+        result, _ = read_initial_state(tmp_path, dataset, keys | {"missing_value": missing_values})
+        np.testing.assert_array_equal(result.temperature[0, 3, 2, 3], expected)
+
+
+@pytest.mark.parametrize("sunrise_longitude", [13, 17, 22])
+def test_night_reaches_the_end_of_a_bay(solver: CommandSolver, sunrise_longitude: int) -> None:
+    axes = {"lat": np.arange(40.0, 45), "lon": np.arange(10.0, 26)}
+    is_water = (axes["lon"] >= 19) | (axes["lat"][:, None] == 42)
+    sunlight = np.maximum(0, 10 * (axes["lon"] - sunrise_longitude))
+    flux = solver.write_input(make_dataset(np.where(is_water, sunlight, 0), **axes), **FLUX_KEYS)
+    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
+    surface = solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=4100)
+    np.testing.assert_allclose((surface[2] - 10) * 1e4, sunlight, atol=1e-3)

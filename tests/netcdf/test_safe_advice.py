@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from support.netcdf_files import (
     make_input,
     make_records,
     read_flux,
+    read_initial_state,
     write_basin,
     write_flux,
 )
@@ -90,12 +92,15 @@ def test_advice_never_shifts_a_climatology_of_nco(solver, seed):
         (MONTHS + 15 * 24 * HOUR, "", {}),
         (MONTHS, "cdo --timestat_date first -monmean hourly.nc input.nc", {}),
         (MONTHS, "", {"GRIB_stepType": "accum"}),
+        (MONTHS, "cdo --timestat_date first -ymonmean hourly.nc input.nc", {}),
     ],
-    ids=["stamps", "history", "attribute"],
+    ids=["stamps", "history", "attribute", "ymonmean"],
 )
 def test_monthly_mean_of_hourly_energies_is_no_product_of_era5(solver, stamps, history, attributes):
     dataset = make_records(stamps, [-360000] * 13, **ENERGY, **attributes)
-    inputs = write_flux(solver, dataset.assign_attrs(history=history), positive="down")
+    inputs = write_flux(
+        solver, dataset.assign_attrs(history=history), positive="down", repeat=False
+    )
     accepted_keys = list_accepted_keys(solver, inputs, "surface_heat_flux", "2019-06-01")
     assert accepted_keys
     assert all("period_s" in keys for keys in accepted_keys)
@@ -149,3 +154,75 @@ def test_gaps_in_a_daily_series_need_no_time_key(solver):
     )
     accepted_keys = list_accepted_keys(solver, inputs, "surface_temperature", "2019-01-12")
     assert accepted_keys == [{"max_gap_days": 3}]
+
+
+def test_climatology_of_the_era5_product_keeps_its_period(solver: CommandSolver) -> None:
+    dataset = make_records(MONTHS[:-1], [-8640000] * 12, **ENERGY, GRIB_stepType="avgad")
+    dataset.attrs["history"] = "cdo ymonmean era5.nc input.nc"
+    inputs = write_flux(solver, dataset, convention="era5-monthly-flux", repeat=True)
+    assert read_flux(solver, inputs, "2019-06-01")[0] == -100
+
+
+@pytest.mark.parametrize(
+    ("first_hour", "spacing_hours", "absent_indexes", "keys"),
+    [
+        (0, 24, [20, 22, 24, 26], {"convention": "daily-means"}),
+        (12, 24, [20, 22, 24, 26], {}),
+        (12, 24, [1, 3, 5, 7], {}),
+        (0, 24, [1, 2, 4, 5, 7, 8, 10, 11], {"convention": "daily-means"}),
+        (0, 3, [20, 22, 24, 26], {}),
+        (0, 1, [*range(16, 40), *range(41, 65)], {"time_stamp": "centre"}),
+        (1, 1, [*range(16, 40), *range(41, 65)], {"time_stamp": "end"}),
+    ],
+)
+def test_records_between_gaps_keep_their_length(
+    solver: CommandSolver,
+    first_hour: int,
+    spacing_hours: int,
+    absent_indexes: list[int],
+    keys: dict[str, str],
+) -> None:
+    indexes = np.delete(np.arange(80), absent_indexes)
+    stamps = MONTHS[0] + HOUR * (first_hour + spacing_hours * indexes)
+    solver.write_input(make_records(stamps, [20] * len(indexes), cell_methods="time: mean"))
+    assert solver.read_forcing("2019-01-02", max_gap_days=3, **keys) == 20
+
+
+@pytest.mark.parametrize("record_count", [1, 12])
+@pytest.mark.parametrize("year_count", [3, 4])
+def test_initial_state_of_ncra_does_not_start_in_july(
+    tmp_path: Path, year_count: int, record_count: int
+) -> None:
+    paths = " ".join(f"v2020/thetao_{2001 + index}01.nc" for index in range(year_count))
+    dataset = make_nco_climatology(2001, year_count, f"ncra {paths} input.nc", has_bounds=False)
+    keys = {"time_index": 0, "convention": "monthly-means"}
+    result, message = read_initial_state(
+        tmp_path, dataset.isel(time=slice(record_count)), keys, exit_code=0 if year_count % 2 else 2
+    )
+    if year_count % 2:
+        assert result.time.values[0].month == 1
+    else:
+        assert "ncra" in message and "start_date" in message
+
+
+def test_ncra_of_a_winter_dates_the_initial_state(tmp_path: Path) -> None:
+    dataset = make_records(["2019-01-15"], [10])
+    dataset.attrs["history"] = "ncra t_201812.nc t_201901.nc t_201902.nc winter_2019.nc"
+    result, _ = read_initial_state(tmp_path, dataset, {"convention": "seasonal-means"})
+    assert result.time.values[0].month == 1
+
+
+@pytest.mark.parametrize("spacing_hours", [720, 730])
+def test_equal_months_of_an_ncra_climatology_start_in_january(
+    solver: CommandSolver, spacing_hours: int
+) -> None:
+    def write_climatology(first_month_index: int) -> dict[str, object]:
+        stamps = MONTHS[first_month_index] + HOUR * (360 + spacing_hours * np.arange(12))
+        dataset = make_records(stamps, np.arange(1, 13))
+        dataset.attrs["history"] = "ncra -d time,0,,12 all.nc 01.nc"
+        return solver.write_input(dataset, **keys)
+
+    keys = {"repeat": True, "convention": "monthly-means"}
+    assert "ncra" in solver.read_refusal({"surface_temperature": write_climatology(6)})
+    write_climatology(0)
+    assert solver.read_forcing("2021-03-16 12:00:00", **keys) == 3

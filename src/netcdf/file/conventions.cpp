@@ -4,6 +4,9 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <map>
+#include <regex>
+#include <set>
 #include <sstream>
 #include <utility>
 #include <vector>
@@ -44,6 +47,39 @@ bool has_annual_stride(const std::string& argument) {
     return false;
   }
   return fields.size() == 4 || fields[3] != fields[4];
+}
+
+// `words` are a command of ncra, whose last file is its output.
+bool has_even_year_count(const std::vector<std::string>& words) {
+  static const std::regex kYearPattern("(?:^|[^0-9])((?:18|19|2[0-2])[0-9]{2})");
+  std::vector<std::string> paths;
+  for (const std::string& word : words) {
+    if (word.size() < 1000 && contains_any(word, {".nc", ".cdf"})) paths.push_back(word);
+  }
+  const auto output_option = std::ranges::find(words, "-o");
+  if (output_option != words.end() && output_option + 1 != words.end()) {
+    std::erase(paths, output_option[1]);
+  } else if (!paths.empty()) {
+    paths.pop_back();
+  }
+  // By the index of a year among those of its path, because another may be a constant version.
+  std::map<size_t, std::map<std::string, std::set<std::string>>> patterns;
+  for (const std::string& path : paths) {
+    size_t index = 0;
+    for (std::sregex_iterator match(path.begin(), path.end(), kYearPattern), end; match != end;
+         ++match) {
+      const std::string year = match->str(1);
+      patterns[index++][year].insert(boost::replace_all_copy(path, year, ""));
+    }
+  }
+  return std::ranges::any_of(patterns, [](const auto& entry) {
+    const auto& patterns_by_year = entry.second;
+    return patterns_by_year.size() % 2 == 0 &&
+           std::ranges::all_of(patterns_by_year, [&](const auto& year) {
+             return year.second.size() == patterns_by_year.begin()->second.size() &&
+                    *year.second.begin() == *patterns_by_year.begin()->second.begin();
+           });
+  });
 }
 
 }  // namespace
@@ -92,28 +128,33 @@ bool has_history_of(const Variable& variable, std::initializer_list<std::string_
 }
 
 RecordAveraging identify_record_averaging(const Variable& variable) {
-  bool has_mean = false, has_stride = false;
+  bool has_mean = false, has_stride = false, has_even_years = false;
   // The history starts with the latest command, so a selection follows the mean of its result.
   for (const std::string& line : split_text(read_history(variable), "\n")) {
-    if (!has_mean && contains_any(line, {"settaxis"})) break;
+    if (!has_mean && contains_any(line, {"settaxis", "time=array("})) break;
     bool is_ncwa = false;
-    for (const std::string& word : split_text(line, " \t\"'")) {
+    const std::vector<std::string> words = split_text(line, " \t\"'");
+    for (const std::string& word : words) {
       const std::string name = word.substr(word.rfind('/') + 1);
       is_ncwa |= name == "ncwa";
       has_mean |= name == "ncra" || (is_ncwa && !name.ends_with(".nc") &&
                                      contains_any(normalize_spelling(name), {"time"}));
+      has_even_years |= name == "ncra" && has_even_year_count(words);
       has_stride |= has_mean && has_annual_stride(word);
     }
   }
   if (has_stride) return RecordAveraging::kStrided;
+  if (has_even_years) return RecordAveraging::kEvenYearCount;
   return has_mean ? RecordAveraging::kUnstrided : RecordAveraging::kNone;
 }
 
 std::string find_monthly_resampling(const Variable& variable) {
-  if (variable.get_normalized_attribute("GRIB_stepType") == "accum")
-    return "the " + describe_attribute(variable, "GRIB_stepType");
+  const std::string step_type = variable.get_normalized_attribute("GRIB_stepType");
+  if (step_type == "accum") return "the " + describe_attribute(variable, "GRIB_stepType");
   for (const std::string& word : split_text(read_history(variable), " \t\n,-/.(")) {
-    for (const std::string_view period : {"mon", "day", "timsel"}) {
+    for (const std::string_view period : {"mon", "ymon", "day", "timsel"}) {
+      // The climatology of the product, a mean of daily accumulations, keeps their period.
+      if (period == "ymon" && step_type == "avgad") continue;
       if (word.starts_with(period) && is_one_of(word.substr(period.size()), {"mean", "avg", "sum"}))
         return fmt::format("the {} in the history", word);
     }

@@ -13,8 +13,9 @@ namespace parareal::netcdf {
 enum class TimeMethod { kUndeclared, kInstant, kStatistic };
 
 // Whether NCO has averaged records, and with them their stamps and bounds. A stride of a year
-// selects, for example, all Januaries.
-enum class RecordAveraging { kNone, kUnstrided, kStrided };
+// selects, for example, all Januaries. With kEvenYearCount, the names of the averaged files repeat
+// in an even number of years.
+enum class RecordAveraging { kNone, kUnstrided, kEvenYearCount, kStrided };
 
 struct Direction {
   double sign;         // 1 if values are positive down, and -1 if up.
@@ -33,8 +34,8 @@ std::string find_climatology_attribute(const Variable& variable, const Variable&
 bool has_history_of(const Variable& variable, std::initializer_list<std::string_view> names);
 
 RecordAveraging identify_record_averaging(const Variable& variable);
-// Returns the evidence that `variable` is not ERA5's monthly product, but a mean or sum that a tool
-// computed from shorter records. It is empty if there is none.
+// Returns the evidence that `variable` may not be ERA5's monthly product, but a mean or sum that a
+// tool computed from shorter records. It is empty if there is none.
 std::string find_monthly_resampling(const Variable& variable);
 
 InputResult<Direction> find_flux_direction(const Variable& variable, const InputOptions& options);

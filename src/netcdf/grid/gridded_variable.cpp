@@ -95,6 +95,12 @@ std::optional<TimeCoordinate> GriddedVariable::find_time_coordinate() const {
   return choose_time_coordinate(variable_, dimension, coordinates);
 }
 
+bool GriddedVariable::has_unnamed_time() const {
+  const std::optional<TimeCoordinate> time = find_time_coordinate();
+  return time &&
+         std::ranges::count(list_coordinates(), time->time.get_name(), &Variable::get_name) == 0;
+}
+
 // Returns the variable named after the dimension, or else an auxiliary coordinate along it. A
 // longitude or latitude precedes an index axis.
 std::optional<Variable> GriddedVariable::find_coordinate_variable(

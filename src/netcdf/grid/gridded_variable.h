@@ -24,6 +24,8 @@ class GriddedVariable {
   size_t get_length(AxisKind kind) const;
 
   bool has_time_coordinate() const { return find_time_coordinate().has_value(); }
+  // Whether that is a scalar of the file which the variable does not name.
+  bool has_unnamed_time() const;
 
   Result<Axis> read_axis(AxisKind kind) const;
   Result<RecordTimes> read_record_times(size_t first_index, size_t record_count) const;

@@ -56,6 +56,12 @@ KeyChoice make_fraction_choice(const InputOptions& options, double fraction) {
 
 }  // namespace
 
+Result<bool> omits_last_level(const OceanField& field, const TargetGrid& grid) {
+  const Result<Axis> axis = field.source.read_axis(kDepth);
+  RETURN_IF_ERROR(axis);
+  return kDepthMargin * grid[kDepth].back() < axis->coordinates.back();
+}
+
 double measure_dry_fraction(const TargetGrid& grid, std::span<const double> layer_edges_m,
                             const BasinInputs& basin, double max_depth_m) {
   const DryFractions fractions = measure_dry_fractions(grid, layer_edges_m, basin, max_depth_m);
@@ -66,12 +72,11 @@ InputResult<double> check_dry_fraction(const OceanField& reference, const InputO
                                        const Region& region, const TargetGrid& grid,
                                        std::span<const double> layer_edges_m,
                                        const BasinInputs& basin) {
-  const Result<Axis> axis = reference.source.read_axis(kDepth);
-  RETURN_IF_ERROR(axis);
+  const Result<bool> omits_levels = omits_last_level(reference, grid);
+  RETURN_IF_ERROR(omits_levels);
   const double bottom_m = layer_edges_m.back();
-  const bool omits_levels = kDepthMargin * grid[kDepth].back() < axis->coordinates.back();
   const DryFractions fractions = measure_dry_fractions(
-      grid, layer_edges_m, basin, omits_levels ? bottom_m : region.max_depth_m.value_or(INFINITY));
+      grid, layer_edges_m, basin, *omits_levels ? bottom_m : region.max_depth_m.value_or(INFINITY));
   const double fraction = std::min(1.0, fractions.within_layers + fractions.below_layers);
   const bool is_key_of_reference =
       reference.options.max_dry_fraction ||

@@ -5,6 +5,9 @@
 
 namespace parareal::netcdf {
 
+// Whether `grid`, which has levels, ends above the last one of `field`. Deeper water is not dry.
+Result<bool> omits_last_level(const OceanField& field, const TargetGrid& grid);
+
 // As check_dry_fraction, for the water above `max_depth_m` and without a limit.
 double measure_dry_fraction(const TargetGrid& grid, std::span<const double> layer_edges_m,
                             const BasinInputs& basin, double max_depth_m);

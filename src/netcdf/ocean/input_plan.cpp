@@ -1,10 +1,12 @@
 #include "netcdf/ocean/input_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
 #include "netcdf/file/value_mask.h"
+#include "netcdf/time/stamp_checks.h"
 #include "netcdf/time/time_axis.h"
 
 namespace parareal::netcdf {
@@ -145,7 +147,7 @@ class ConversionPlanner {
     }
     if (evidence.empty()) return {};
     return request_period(file.options, plan_.records)
-        .add_context(fmt::format("{} shows that this is not the monthly product of the {}",
+        .add_context(fmt::format("{} shows that this may not be the monthly product of the {}",
                                  evidence, file.options.key_sources.at("convention")));
   }
 
@@ -180,6 +182,35 @@ Result<void> check_period_use(const InputOptions& options, const InputPlan& plan
                     options.key_sources.at("period_s"));
 }
 
+// Whether NCO's mean over years may have moved the stamps of `times` by half a year.
+bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) {
+  const RecordAveraging averaging = times.record_averaging;
+  // Times of year are the same in every averaged year.
+  if (averaging == RecordAveraging::kNone || times.are_centres ||
+      (averaging != RecordAveraging::kStrided && times.is_cyclic_axis)) {
+    return false;
+  }
+  const Result<RecordTimes> all_times =
+      field.source.read_record_times(0, times.max_file_record_count);
+  if (const auto are_in_own_months =
+          all_times ? are_stamps_in_own_months(*all_times) : std::nullopt) {
+    return !*are_in_own_months;
+  }
+  // Both keys are true of a mean over whole years.
+  return averaging == RecordAveraging::kStrided ||
+         (averaging == RecordAveraging::kEvenYearCount &&
+          field.options.time_reading != TimeReading::kYear &&
+          field.options.time_reading != TimeReading::kStampAtCentre);
+}
+
+// ncwa leaves the middle of the year if it averages a whole cycle.
+bool is_mean_of_cycle(const OceanField& field, const RecordTimes& times) {
+  const RecordTime& record = times.records.front();
+  const double month = times.calendar.convert_to_month_number(record.stamp);
+  return record.method == TimeMethod::kStatistic && std::abs(std::remainder(month - 6, 12)) < 0.1 &&
+         !has_history_of(field.source.get_variable(), {" -d", " --dmn", " --dimension"});
+}
+
 InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index,
                                             double spacing_360_days) {
   // The neighbouring records show the length of the interval.
@@ -193,10 +224,21 @@ InputResult<Decision> locate_initial_record(const OceanField& field, size_t reco
                       {{"model", "start_date", R"("0001-01-01")", "or any other date of step 0"}});
   };
   if (!times) return request_date(times.error());
-  if (times->record_averaging == RecordAveraging::kStrided) {
-    return request_date(
-        {ErrorCode::kInvalidArgument,
-         "the history has an ncra with a stride of a year, which also averages the stamps"});
+  if (may_have_shifted_stamps(field, *times)) {
+    return request_date({ErrorCode::kInvalidArgument,
+                         "the history has a mean by ncra or ncwa, which also averages the stamps: "
+                         "that of an even number of years lies half a year from its records"});
+  }
+  const std::string stamp = format_start_date(times->calendar, times->records[index].stamp);
+  const KeyChoice stamp_choice = {"model", "start_date", fmt::format("\"{}\"", stamp),
+                                  "or any other date of step 0"};
+  if (times->is_cyclic_axis && !field.options.time_reading && field.source.has_unnamed_time()) {
+    if (is_mean_of_cycle(field, *times)) return Decision();
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the scalar {} may be the record's time of year, or remain of a mean",
+                   times->coordinate_source),
+        {stamp_choice, {"model", "start_date", R"("0001-01-01")", "the record has no date"}});
   }
   const InputResult<RecordCentres> centres = locate_record_centres(*times, field.options, index);
   if (centres) {
@@ -212,9 +254,7 @@ InputResult<Decision> locate_initial_record(const OceanField& field, size_t reco
                                 centres->decision.source)};
   }
   InputError error = centres.error();
-  const std::string stamp = format_start_date(times->calendar, times->records[index].stamp);
-  error.choices.insert(error.choices.begin(), {"model", "start_date", fmt::format("\"{}\"", stamp),
-                                               "or any other date of step 0"});
+  error.choices.insert(error.choices.begin(), stamp_choice);
   error.remedy.clear();
   return error;
 }

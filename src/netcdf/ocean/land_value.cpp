@@ -9,6 +9,22 @@ namespace {
 
 // Below kMaxTemperatureJumpK, because the job states that the value also marks land.
 constexpr double kMaxLandValueJumpK = 2;
+// For a cell that the file may have as land. Most deep water lies further from 0 degC.
+constexpr double kMaxUnconfirmedJumpK = 0.5;
+
+// Is empty until a number is added.
+struct ValueRange {
+  double minimum = NAN;
+  double maximum = NAN;
+
+  void add_value(double value) {
+    minimum = std::fmin(minimum, value);
+    maximum = std::fmax(maximum, value);
+  }
+  bool is_empty() const { return std::isnan(minimum); }
+  // Is negative inside the range, and NaN if that is empty.
+  double measure_distance(double value) const { return std::max(minimum - value, value - maximum); }
+};
 
 }  // namespace
 
@@ -56,14 +72,47 @@ std::vector<size_t> LandValueLocator::list_neighbours(size_t index) const {
   return neighbours;
 }
 
-// From the range of the other values in the cell and beside it. It is not positive without any.
-double LandValueLocator::measure_distance_from_neighbours(size_t index) const {
-  double minimum = masked_.values[index], maximum = minimum;
-  for (const size_t neighbour : list_neighbours(index)) {
-    minimum = std::fmin(minimum, masked_.values[neighbour]);
-    maximum = std::fmax(maximum, masked_.values[neighbour]);
+// From the range of the other values in the cell and beside it. It is NaN without any.
+double LandValueLocator::measure_distance_from_neighbours(size_t index,
+                                                          bool includes_levels) const {
+  ValueRange range;
+  range.add_value(masked_.values[index]);
+  for (const size_t neighbour : list_neighbours(index)) range.add_value(masked_.values[neighbour]);
+  if (includes_levels) {
+    const size_t point = index % water_.size(), stride = columns_.size();
+    if (point >= stride) range.add_value(masked_.values[index - stride]);
+    if (point + stride < water_.size()) range.add_value(masked_.values[index + stride]);
   }
-  return std::isnan(minimum) ? 0 : std::max(minimum - value_, value_ - maximum);
+  return range.measure_distance(value_);
+}
+
+// Whether the nearest known fluxes lie no further from the value than they vary over such a
+// distance, as at the edge of a night.
+bool LandValueLocator::continues_flux(size_t index) const {
+  const int64_t nx = std::ssize(grid_[kLongitude]), ny = std::ssize(grid_[kLatitude]);
+  const auto point = static_cast<int64_t>(index % water_.size());
+  const auto measure_range = [&](int64_t radius) {
+    ValueRange range;
+    for (int64_t y = std::max<int64_t>(point / nx - radius, 0);
+         y < std::min(point / nx + radius + 1, ny); ++y) {
+      for (int64_t x = std::max<int64_t>(point % nx - radius, 0);
+           x < std::min(point % nx + radius + 1, nx); ++x) {
+        const size_t other = index - point + y * nx + x;
+        range.add_value((is_open_water(other) ? unmasked_ : masked_).values[other]);
+      }
+    }
+    return range;
+  };
+  int64_t radius = 1;
+  while (radius < std::max(nx, ny) && measure_range(radius).is_empty()) radius *= 2;
+  const ValueRange range = measure_range(2 * radius + 1);
+  return range.is_empty() || range.measure_distance(value_) <= range.maximum - range.minimum;
+}
+
+bool LandValueLocator::may_be_data(size_t index) const {
+  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index);
+  return type_.quantity == Quantity::kTemperature &&
+         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
 }
 
 std::string LandValueLocator::format_position(size_t index) const {
@@ -73,9 +122,11 @@ std::string LandValueLocator::format_position(size_t index) const {
 bool LandValueLocator::is_data(size_t index) const {
   if (type_.has_depth && type_.quantity == Quantity::kTemperature) {
     // The file's floor may lie above the job's, so only another value below confirms water.
-    const size_t index_below = index + columns_.size();
-    return is_open_water(index) && index % water_.size() + columns_.size() < water_.size() &&
-           !contains_value(index_below) && !std::isnan(masked_.values[index_below]);
+    const size_t end_index = index - index % water_.size() + water_.size();
+    for (size_t below = index + columns_.size(); below < end_index; below += columns_.size()) {
+      if (!contains_value(below) && !std::isnan(masked_.values[below])) return true;
+    }
+    return false;
   }
   if (is_open_water(index)) return true;
   // A patch of the value may reach from open water to the coast.
@@ -85,32 +136,54 @@ bool LandValueLocator::is_data(size_t index) const {
          });
 }
 
-Result<RegriddedField> LandValueLocator::restore_water_values() const {
-  RegriddedField result = masked_;
-  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size()) {
-    // As the sunlight of a night.
-    const bool is_uniform_flux =
-        type_.quantity == Quantity::kHeatFlux &&
-        std::ranges::all_of(std::span(masked_.valid_fractions).subspan(first_index, water_.size()),
-                            [](float fraction) { return fraction == 0; });
-    for (size_t index = first_index; index < first_index + water_.size(); ++index) {
-      if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]))
-        continue;
-      if (is_uniform_flux || is_data(index)) {
-        result.values[index] = unmasked_.values[index];
-        if (type_.quantity == Quantity::kTemperature && contains_value(index) &&
-            measure_distance_from_neighbours(index) > kMaxLandValueJumpK) {
-          return make_error(ErrorCode::kInvalidArgument,
-                            "the land_value occurs in the job's open water at {}, over {:g} K from "
-                            "the temperatures around it, so the file has land there; expected the "
-                            "key missing_value instead",
-                            format_position(index), kMaxLandValueJumpK);
-        }
-      } else if (type_.quantity == Quantity::kSpeed && std::isnan(result.values[index])) {
-        result.values[index] = 0;  // It means the same, and may differ between records.
+Result<void> LandValueLocator::restore_record(size_t first_index, std::span<double> values) const {
+  // As the sunlight of a night.
+  const bool is_uniform_flux =
+      type_.quantity == Quantity::kHeatFlux &&
+      std::ranges::all_of(std::span(masked_.valid_fractions).subspan(first_index, water_.size()),
+                          [](float fraction) { return fraction == 0; });
+  std::vector<size_t> plausible_indexes;
+  std::optional<size_t> land_index;
+  for (size_t index = first_index; index < first_index + water_.size(); ++index) {
+    if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
+        !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
+      continue;
+    }
+    if (is_uniform_flux || is_data(index)) {
+      values[index] = unmasked_.values[index];
+      if (type_.quantity == Quantity::kTemperature &&
+          measure_distance_from_neighbours(index, /*includes_levels=*/true) > kMaxLandValueJumpK) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the land_value occurs in the job's water at {}, over {:g} K from the "
+                          "temperatures around it, so the file has land there; expected the key "
+                          "missing_value instead",
+                          format_position(index), kMaxLandValueJumpK);
       }
+    } else if (type_.quantity == Quantity::kSpeed) {
+      values[index] = 0;  // It means the same as a missing value, and may differ between records.
+    } else if (may_be_data(index)) {
+      plausible_indexes.push_back(index);
+    } else {
+      land_index = index;
     }
   }
+  // A file without land in the job's water has the job's coast and floor.
+  if (!land_index) {
+    for (const size_t index : plausible_indexes) values[index] = unmasked_.values[index];
+  } else if (type_.has_depth && !plausible_indexes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "in the job's water, the land_value seems to mark land at {}, but may be a "
+                      "temperature at {}. Replace the key land_value: missing_value with that "
+                      "value makes all such cells missing, and missing_value = [] makes them data",
+                      format_position(*land_index), format_position(plausible_indexes.front()));
+  }
+  return {};
+}
+
+Result<RegriddedField> LandValueLocator::restore_water_values() const {
+  RegriddedField result = masked_;
+  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size())
+    RETURN_IF_ERROR(restore_record(first_index, result.values));
   return result;
 }
 
@@ -121,7 +194,7 @@ std::optional<std::string> LandValueLocator::find_isolated_temperature() const {
   for (size_t index = 0; index < masked_.values.size(); ++index) {
     if (consists_of_value(index) && is_complete(index) &&
         water_[index % water_.size()].wet_fraction > 0 &&
-        measure_distance_from_neighbours(index) > kMaxTemperatureJumpK &&
+        measure_distance_from_neighbours(index, /*includes_levels=*/false) > kMaxTemperatureJumpK &&
         std::ranges::all_of(list_neighbours(index), is_complete)) {
       return format_position(index);
     }

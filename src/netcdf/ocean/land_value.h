@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "netcdf/ocean/water_mask.h"
@@ -16,8 +17,9 @@ class LandValueLocator {
   LandValueLocator(const OceanFieldType& type, const TargetGrid& grid, const WaterMask& water,
                    const RegriddedField& masked, const RegriddedField& unmasked, double value);
 
-  // Returns `masked`, with the value as data where the job's open water confirms it. Fails if such
-  // a temperature is implausible, because the file then has land there.
+  // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
+  // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
+  // confirmed temperature is implausible, or if a three-dimensional one may be either land or data.
   Result<RegriddedField> restore_water_values() const;
 
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
@@ -30,8 +32,11 @@ class LandValueLocator {
   bool consists_of_value(size_t index) const;
   bool is_open_water(size_t index) const;
   bool is_data(size_t index) const;
+  bool may_be_data(size_t index) const;
+  bool continues_flux(size_t index) const;
+  Result<void> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
-  double measure_distance_from_neighbours(size_t index) const;
+  double measure_distance_from_neighbours(size_t index, bool includes_levels) const;
   std::string format_position(size_t index) const;
 
   const OceanFieldType& type_;

@@ -261,8 +261,19 @@ class OceanReader {
   InputResult<void> finish_input(const Input& input, const FieldReader& reader) {
     const InputResult<ValueSummary> summary = reader.finish();
     RETURN_IF_ERROR(summary);
-    result_.report["inputs"][input.field.options.name] =
-        describe_ocean_input(input.field, input.plan, *summary);
+    const OceanField& field = input.field;
+    json& report = result_.report["inputs"][field.options.name] =
+        describe_ocean_input(field, input.plan, *summary);
+    // A job that combines data sets checks its dry water with these.
+    if (field.type.has_depth || field.options.name == "bathymetry") {
+      json& dry_water = report["dry_water"] = json::object();
+      if (field.options.max_dry_fraction)
+        dry_water["max_dry_fraction"] = *field.options.max_dry_fraction;
+      if (field.type.has_depth && !grid_[kDepth].empty()) {
+        const Result<bool> omits_levels = omits_last_level(field, grid_);
+        dry_water["omits_last_level"] = omits_levels && *omits_levels;
+      }
+    }
     return {};
   }
 

@@ -139,15 +139,21 @@ Result<void> check_stored_input(const StoredInput& input, const InputArrays& con
   return checker.check_missing_values(/*reads_all_records=*/!has_same_land);
 }
 
-Result<void> check_stored_volume(const InputArrays& basin, double max_depth_m) {
+Result<void> check_stored_volume(const InputArrays& basin, const DryWaterLimits& limits) {
   RETURN_IF_ERROR(check_basin_sizes(basin));
-  const double fraction = measure_dry_fraction(get_existing_grid(basin), compute_layer_edges(basin),
-                                               get_existing_basin(basin), max_depth_m);
-  if (fraction == 0) return {};
+  const std::vector<double> edges_m = compute_layer_edges(basin);
+  BasinInputs inputs = get_existing_basin(basin);
+  if (limits.allows_missing && !limits.max_dry_fraction) inputs.initial_temperature = {};
+  const double fraction =
+      measure_dry_fraction(get_existing_grid(basin), edges_m, inputs,
+                           limits.omits_last_level ? edges_m.back() : limits.max_depth_m);
+  const double limit = limits.max_dry_fraction.value_or(0);
+  if (fraction <= limit) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{:.3g}% of the bathymetry's water has no initial temperature or lies below "
-                    "the last layer, which needs max_dry_fraction or model.region.max_depth_m",
-                    100 * fraction);
+                    "the last layer; expected at most max_dry_fraction={:g}, or a "
+                    "model.region.max_depth_m",
+                    100 * fraction, limit);
 }
 
 Result<bool> has_same_water(const InputArrays& basin, const InputArrays& other_basin) {

@@ -1,7 +1,9 @@
 // Repeats the checks that depend on the job's land for inputs that were converted with other land.
 #pragma once
 
+#include <cmath>
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "netcdf/ocean/water_mask.h"
@@ -27,9 +29,16 @@ struct StoredInput {
 Result<void> check_stored_input(const StoredInput& input, const InputArrays& converted_basin,
                                 const InputArrays& basin);
 
-// For a `basin` with a bathymetry and levels that were converted separately, so that no
-// max_dry_fraction applied to them. Fails if the model lacks any water above `max_depth_m`.
-Result<void> check_stored_volume(const InputArrays& basin, double max_depth_m);
+// What the conversions of a bathymetry and of the input that gives the layers state.
+struct DryWaterLimits {
+  std::optional<double> max_dry_fraction;
+  bool allows_missing = false;
+  bool omits_last_level = false;
+  double max_depth_m = INFINITY;
+};
+
+// Repeats check_dry_fraction for a `basin` whose bathymetry and levels were converted separately.
+Result<void> check_stored_volume(const InputArrays& basin, const DryWaterLimits& limits);
 
 // Whether the model has the same wet cells with both.
 Result<bool> has_same_water(const InputArrays& basin, const InputArrays& other_basin);

@@ -56,7 +56,7 @@ class TimeRules {
           is_unambiguous(record, sparse.longer_gap_days)) {
         continue;
       }
-      if (record.method != TimeMethod::kStatistic)
+      if (record.method != TimeMethod::kStatistic || sparse.may_adjoin_gaps)
         return request_key(describe_sparse_record(sparse), sparse.index);
       return make_error(ErrorCode::kInvalidArgument,
                         "{}. It is a mean without time bounds; expected bounds on those records "
@@ -101,6 +101,8 @@ class TimeRules {
     const bool uses_bounds =
         is_shifted && !std::ranges::all_of(times_.records, &RecordTime::has_bounds);
     for (const SparseRecord& sparse : sparse_records_) {
+      // A calendar period states the length of every record.
+      if (sparse.may_adjoin_gaps && !is_shifted) continue;
       if (!ignores_spacing && !(uses_bounds && times_.records[sparse.index].bounds))
         return Error{ErrorCode::kInvalidArgument, describe_sparse_record(sparse)};
     }

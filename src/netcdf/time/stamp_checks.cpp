@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <span>
+#include <utility>
 
 #include "netcdf/time/record_intervals.h"
 
@@ -11,6 +12,8 @@ namespace parareal::netcdf {
 namespace {
 
 constexpr double kMinSparseRatio = 1.6;
+// At an end of a series. Twice the median spacing is what absent records commonly leave.
+constexpr double kMinOtherProductRatio = 2.5;
 // Just under a day, a month and a year.
 constexpr std::array kCalendarPeriodsDays = {0.99, 27.0, 330.0};
 
@@ -31,6 +34,11 @@ bool follows_month_lengths(const Calendar& calendar, std::span<const double> sta
   });
 }
 
+bool has_monthly_spacing(std::span<const double> stamps) {
+  const double spacing_days = compute_median_spacing({stamps.begin(), stamps.end()});
+  return stamps.size() >= 12 && spacing_days > 27 && spacing_days < 32;
+}
+
 }  // namespace
 
 std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
@@ -42,52 +50,69 @@ std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
     spacings_days[index] = stamps[index] - stamps[index - 1];
     spacings_days[index - 1] = std::min(spacings_days[index - 1], spacings_days[index]);
   }
-  const auto is_far = [&](int64_t index) {
-    return index >= 0 && index < std::ssize(stamps) &&
-           spacings_days[index] > kMinSparseRatio * median_days;
-  };
+  const auto is_far = [&](double days) { return days > kMinSparseRatio * median_days; };
   const bool do_methods_differ = std::ranges::any_of(times.records, [&](const RecordTime& record) {
     return record.method != times.records.front().method;
   });
-  // One or two far records may be what remains between gaps.
-  const auto is_sparse = [&](int64_t index) {
-    if (!is_far(index)) return false;
-    const int earlier_count = is_far(index - 1) ? 1 + (is_far(index - 2) ? 1 : 0) : 0;
-    const int later_count = is_far(index + 1) ? 1 + (is_far(index + 2) ? 1 : 0) : 0;
-    const int run_length = earlier_count + 1 + later_count;
-    const bool has_longer_period = std::ranges::any_of(kCalendarPeriodsDays, [&](double days) {
-      return median_days < days && spacings_days[index] >= days;
-    });
-    return run_length > 2 || (has_longer_period && (run_length == 2 || do_methods_differ ||
-                                                    median_days < kCalendarPeriodsDays.front()));
-  };
+  // The first and last index of the consecutive far stamps to which each one belongs.
+  std::vector<std::pair<size_t, size_t>> runs(stamps.size());
+  for (size_t first = 0, end = 0; first < stamps.size(); first = end + 1) {
+    for (end = first; end < stamps.size() && is_far(spacings_days[end]);) ++end;
+    std::ranges::fill(std::span(runs).subspan(first, end - first), std::pair(first, end - 1));
+  }
   std::vector<SparseRecord> records;
   for (size_t index = 0; index < times.records.size(); ++index) {
     const auto stamp_index =
         std::ranges::lower_bound(stamps, round_to_second(times.records[index].stamp)) -
         stamps.begin();
-    if (!is_sparse(stamp_index)) continue;
+    const double spacing_days = spacings_days[stamp_index];
+    if (!is_far(spacing_days)) continue;
+    const auto [first, last] = runs[stamp_index];
+    const size_t run_length = last - first + 1;
+    const bool is_at_end = first == 0 || last + 1 == stamps.size();
+    const bool has_longer_period = std::ranges::any_of(kCalendarPeriodsDays, [&](double days) {
+      return median_days < days && spacing_days >= days;
+    });
+    // Without such evidence, far records are what remains between gaps.
+    const bool is_longer = has_longer_period
+                               ? run_length > 1 || do_methods_differ ||
+                                     (is_at_end && median_days < kCalendarPeriodsDays.front())
+                               : run_length > 2 && do_methods_differ;
+    const bool may_be_longer =
+        run_length > 2 && is_at_end && spacing_days > kMinOtherProductRatio * median_days;
+    if (!is_longer && !may_be_longer) continue;
     const double span_days = stamps[std::min(stamp_index + 1, std::ssize(stamps) - 1)] -
                              stamps[std::max<int64_t>(stamp_index - 1, 0)];
-    const double spacing_days = spacings_days[stamp_index];
-    records.push_back({index, spacing_days, std::max(spacing_days, span_days - spacing_days)});
+    records.push_back(
+        {index, spacing_days, std::max(spacing_days, span_days - spacing_days), !is_longer});
   }
   return records;
+}
+
+std::optional<bool> are_stamps_in_own_months(const RecordTimes& times) {
+  const std::vector<double> stamps = list_stamps(times);
+  if (!has_monthly_spacing(stamps) || times.calendar.get_kind() == Calendar::k360Day)
+    return std::nullopt;
+  const double spacing_days = compute_median_spacing(stamps);
+  const auto is_unequal = [&](double earlier, double later) {
+    return std::abs(later - earlier - spacing_days) > 0.1;
+  };
+  if (std::ranges::adjacent_find(stamps, is_unequal) == stamps.end()) return std::nullopt;
+  return follows_month_lengths(times.calendar, stamps);
 }
 
 Result<void> check_averaged_stamps(const RecordTimes& times, bool is_annual) {
   // Times of year are the same in every averaged year.
   if (times.record_averaging == RecordAveraging::kNone || times.are_centres ||
-      (times.record_averaging == RecordAveraging::kUnstrided &&
+      (times.record_averaging != RecordAveraging::kStrided &&
        (!is_annual || !times.climatology_source.empty()))) {
     return {};
   }
   const std::vector<double> stamps = list_stamps(times);
-  const double spacing_days = compute_median_spacing(stamps);
-  const bool has_unequal_months = stamps.size() >= 12 && spacing_days > 27 && spacing_days < 32 &&
-                                  times.calendar.get_kind() != Calendar::k360Day;
-  if (has_unequal_months ? follows_month_lengths(times.calendar, stamps)
-                         : !is_annual || times.calendar.get_date(stamps.front()).month == 1) {
+  const bool may_be_cycle =
+      is_annual || (has_monthly_spacing(stamps) && times.calendar.get_kind() != Calendar::k360Day);
+  if (are_stamps_in_own_months(times).value_or(
+          !may_be_cycle || times.calendar.get_date(stamps.front()).month == 1)) {
     return {};
   }
   return make_error(

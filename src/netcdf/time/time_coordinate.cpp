@@ -70,7 +70,7 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
   if (is_forecast_start(result.time)) result.forecast_period = forecast_period;
   result.may_be_lead_time =
       is_forecast_period(result.time) || has_lead_time_name(result.time) ||
-      (normalize_spelling(result.time.get_name()) != "month" &&
+      (!is_one_of(normalize_spelling(result.time.get_name()), {"month", "dayofyear"}) &&
        std::ranges::any_of(coordinates, is_forecast_start) && !is_forecast_start(result.time));
   for (const Variable& other : std::span(candidates).subspan(1)) {
     if (get_rank(other) == get_rank(result.time)) result.alternatives.push_back(other);

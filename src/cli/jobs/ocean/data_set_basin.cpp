@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 #include <cstring>
 
 #include "cli/jobs/ocean/ocean_inheritance.h"
@@ -70,6 +70,10 @@ Result<void> visit_series_records(const SeriesSource& source, const RecordVisito
   return {};
 }
 
+bool allows_missing_values(const json& report) {
+  return report.contains(json::json_pointer("/decisions/missing_water"));
+}
+
 netcdf::StoredInput parse_stored_input(const netcdf::OceanFieldType& type, const json& report) {
   const auto get_text = [&](const char* pointer) {
     return report.value(json::json_pointer(pointer), "");
@@ -82,7 +86,7 @@ netcdf::StoredInput parse_stored_input(const netcdf::OceanFieldType& type, const
     options.missing_values.emplace();
   }
   if (!get_text("/decisions/land/reading").empty()) options.land_value.emplace();
-  options.allows_missing = !get_text("/decisions/missing_water/reading").empty();
+  options.allows_missing = allows_missing_values(report);
   options.are_edges_listed = has_stated_edges(report);
   for (size_t edge = 0; edge < netcdf::kEdgeNames.size(); ++edge) {
     options.is_edge_open[edge] =
@@ -108,6 +112,8 @@ class BasinChecker {
   // Everything on which the result of check_data_sets depends.
   json describe_check() const {
     json check{basin_, run_ != nullptr, run_edges_.names, run_edges_.wall_flags, inputs_.entries};
+    for (const json& report : list_volume_reports())
+      check.push_back(json{report.value("dry_water", json()), allows_missing_values(report)});
     for (const ImportedDataSet& data_set : inputs_.data_sets) check.push_back(data_set.name);
     return check;
   }
@@ -192,6 +198,14 @@ class BasinChecker {
     });
   }
 
+  // The reports of the input that gives the layers and of the bathymetry. Each may be empty.
+  std::array<json, 2> list_volume_reports() const {
+    const json reports = inputs_.details.report.value("inputs", json::object());
+    const char* reference = find_reference_input(reports);
+    return {reference != nullptr ? reports[reference] : json::object(),
+            reports.value("bathymetry", json::object())};
+  }
+
   // An import of the bathymetry with the input that gives the layers has checked the dry water.
   Result<void> check_volume(const ImportedDataSet& data_set) const {
     const char* reference = find_reference_input(inputs_.entries);
@@ -201,10 +215,21 @@ class BasinChecker {
          find_reference_input(data_set.entries) != nullptr)) {
       return {};
     }
-    const json max_depth_m =
-        inputs_.region.contains("max_depth_m") ? inputs_.region["max_depth_m"] : json();
-    return netcdf::check_stored_volume(
-        load_arrays(basin_), max_depth_m.is_number() ? max_depth_m.get<double>() : INFINITY);
+    const std::array<json, 2> reports = list_volume_reports();
+    netcdf::DryWaterLimits limits;
+    limits.allows_missing = allows_missing_values(reports.front());
+    limits.omits_last_level =
+        reports.front().value(json::json_pointer("/dry_water/omits_last_level"), json()) == true;
+    if (inputs_.region.contains("max_depth_m") && inputs_.region["max_depth_m"].is_number())
+      limits.max_depth_m = inputs_.region["max_depth_m"].get<double>();
+    for (const json& report : reports) {
+      if (limits.max_dry_fraction) break;
+      // Imports before 0.6.0 did not record the key, and their data sets must stay usable.
+      if (!report.contains("dry_water")) return {};
+      const json fraction = report.value(json::json_pointer("/dry_water/max_dry_fraction"), json());
+      if (fraction.is_number()) limits.max_dry_fraction = fraction.get<double>();
+    }
+    return netcdf::check_stored_volume(load_arrays(basin_), limits);
   }
 
   Result<void> visit_input_records(const std::string& name, const RecordVisitor& visit) const {

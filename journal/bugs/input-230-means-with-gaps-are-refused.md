@@ -1,0 +1,15 @@
+# Means that lack every second record are refused
+
+**Found by** an independent test of the fixes of NetCDF inputs, run by a model.
+
+**Symptom.** Daily or monthly means with four such gaps were refused with their true keys, and so was an hourly flux with one record between two
+absent days.
+
+**Cause.** The fix of input-124 took any three records with a longer spacing for longer means.
+
+**Fix.** Records count as longer only on evidence: a longer calendar period, other `cell_methods`, or a spacing of over 2.5 medians at an end of the
+series. The last has two readings, so a calendar `convention` is accepted for it.
+
+**Cost.** Weekly means in the middle of a daily series, with the same `cell_methods`, are read as days between gaps, which needs `max_gap_days`.
+
+**Test.** `test_records_between_gaps_keep_their_length` in `tests/netcdf/test_safe_advice.py`.
