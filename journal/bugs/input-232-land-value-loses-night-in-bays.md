@@ -9,6 +9,8 @@
 **Fix.** A zero flux in other water is plausible if the nearest known fluxes lie no further from it than they vary. If that holds for every such cell
 of a record, all are data, as in 0.5.0.
 
+A sunrise may explain up to 35 W/m² per degree of distance: the local variation alone failed in the Baltic and the Red Sea, where one cell is lit first.
+
 **Rejected.** Following a patch of zeros along the coast: one night cell would turn a file's wider coast into zeros in daylight. Comparing records:
 each is converted alone.
 

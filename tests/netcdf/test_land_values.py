@@ -142,3 +142,13 @@ def test_night_reaches_the_end_of_a_bay(solver: CommandSolver, sunrise_longitude
     inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
     surface = solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=4100)
     np.testing.assert_allclose((surface[2] - 10) * 1e4, sunlight, atol=1e-3)
+
+
+def test_sunrise_in_one_cell_of_a_bay_keeps_the_night_beside_it(solver: CommandSolver) -> None:
+    axes = {"lat": np.arange(40.0, 45), "lon": np.arange(10.0, 26)}
+    is_water = (axes["lon"] < 15) | (axes["lat"][:, None] == 42)
+    sunlight = np.where(axes["lon"] == 25, 5, 0)
+    flux = solver.write_input(make_dataset(np.where(is_water, sunlight, 0), **axes), **FLUX_KEYS)
+    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
+    surface = solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=4100)
+    np.testing.assert_allclose((surface[2] - 10) * 1e4, sunlight, atol=1e-3)

@@ -11,6 +11,8 @@ namespace {
 constexpr double kMaxLandValueJumpK = 2;
 // For a cell that the file may have as land. Most deep water lies further from 0 degC.
 constexpr double kMaxUnconfirmedJumpK = 0.5;
+// The solar constant changes by 24 W/m^2 per degree at sunrise, and a diagonal is longer.
+constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 
 // Is empty until a number is added.
 struct ValueRange {
@@ -86,9 +88,13 @@ double LandValueLocator::measure_distance_from_neighbours(size_t index,
   return range.measure_distance(value_);
 }
 
-// Whether the nearest known fluxes lie no further from the value than they vary over such a
-// distance, as at the edge of a night.
-bool LandValueLocator::continues_flux(size_t index) const {
+double LandValueLocator::get_known_value(size_t index) const {
+  return (is_open_water(index) ? unmasked_ : masked_).values[index];
+}
+
+// Whether the nearest known fluxes lie no further from the value than they vary, or than a sunrise
+// explains. `record_spread` is the range of the record's known fluxes.
+bool LandValueLocator::continues_flux(size_t index, double record_spread) const {
   const int64_t nx = std::ssize(grid_[kLongitude]), ny = std::ssize(grid_[kLatitude]);
   const auto point = static_cast<int64_t>(index % water_.size());
   const auto measure_range = [&](int64_t radius) {
@@ -97,8 +103,7 @@ bool LandValueLocator::continues_flux(size_t index) const {
          y < std::min(point / nx + radius + 1, ny); ++y) {
       for (int64_t x = std::max<int64_t>(point % nx - radius, 0);
            x < std::min(point % nx + radius + 1, nx); ++x) {
-        const size_t other = index - point + y * nx + x;
-        range.add_value((is_open_water(other) ? unmasked_ : masked_).values[other]);
+        range.add_value(get_known_value(index - point + y * nx + x));
       }
     }
     return range;
@@ -106,11 +111,20 @@ bool LandValueLocator::continues_flux(size_t index) const {
   int64_t radius = 1;
   while (radius < std::max(nx, ny) && measure_range(radius).is_empty()) radius *= 2;
   const ValueRange range = measure_range(2 * radius + 1);
-  return range.is_empty() || range.measure_distance(value_) <= range.maximum - range.minimum;
+  double cell_degrees = 0;
+  for (const AxisKind kind : {kLongitude, kLatitude}) {
+    if (grid_[kind].size() > 1)
+      cell_degrees = std::max(cell_degrees, grid_[kind][1] - grid_[kind][0]);
+  }
+  const double sunrise_change =
+      kMaxSunriseGradientWM2PerDegree * cell_degrees * static_cast<double>(radius);
+  return range.is_empty() ||
+         range.measure_distance(value_) <=
+             std::max(range.maximum - range.minimum, std::min(sunrise_change, record_spread));
 }
 
-bool LandValueLocator::may_be_data(size_t index) const {
-  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index);
+bool LandValueLocator::may_be_data(size_t index, double record_spread) const {
+  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_spread);
   return type_.quantity == Quantity::kTemperature &&
          measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
 }
@@ -142,6 +156,9 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
       type_.quantity == Quantity::kHeatFlux &&
       std::ranges::all_of(std::span(masked_.valid_fractions).subspan(first_index, water_.size()),
                           [](float fraction) { return fraction == 0; });
+  ValueRange range;
+  for (size_t index = first_index; index < first_index + water_.size(); ++index)
+    range.add_value(get_known_value(index));
   std::vector<size_t> plausible_indexes;
   std::optional<size_t> land_index;
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
@@ -161,7 +178,7 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
-    } else if (may_be_data(index)) {
+    } else if (may_be_data(index, range.maximum - range.minimum)) {
       plausible_indexes.push_back(index);
     } else {
       land_index = index;

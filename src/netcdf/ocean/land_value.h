@@ -32,8 +32,9 @@ class LandValueLocator {
   bool consists_of_value(size_t index) const;
   bool is_open_water(size_t index) const;
   bool is_data(size_t index) const;
-  bool may_be_data(size_t index) const;
-  bool continues_flux(size_t index) const;
+  bool may_be_data(size_t index, double record_spread) const;
+  bool continues_flux(size_t index, double record_spread) const;
+  double get_known_value(size_t index) const;
   Result<void> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
   double measure_distance_from_neighbours(size_t index, bool includes_levels) const;
