@@ -12,6 +12,11 @@ def _round_up(value: float) -> float:
     return math.nextafter(value, math.inf)
 
 
+def has_provisional_problem(status: Mapping[str, Any]) -> bool:
+    """Whether the run's start may still change its problem."""
+    return bool(status.get("awaits_predecessor") or status.get("awaits_cpu_class"))
+
+
 def check_problem(details: Mapping[str, Any], submitted_sha256: str | None) -> None:
     """`details` is a run's status with its job. A node of scheme version 4 omits `problem`."""
     expected_sha256 = submitted_sha256 or details["problem_sha256"]

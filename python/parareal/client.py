@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlencode
 
 from parareal._arrays import store_input_arrays
+from parareal._certificates import has_provisional_problem
 from parareal._config import read_config
 from parareal._executable import Executable, get_executable_name
 from parareal._jobs import names_plugin, needs_executable, normalize_job, open_job_file
@@ -231,8 +232,7 @@ class Client:
             answer["run_id"],
             self._transport,
             self._executable,
-            # The problem of a queued run is provisional.
-            None if answer["state"] == "queued" else answer["problem_sha256"],
+            None if has_provisional_problem(answer) else answer["problem_sha256"],
         )
 
     def _submit_file(

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import quote
 
-from parareal._certificates import CertificateChecker, check_problem
+from parareal._certificates import CertificateChecker, check_problem, has_provisional_problem
 from parareal._executable import Executable
 from parareal._jobs import format_deadline
 from parareal._transport import Transport
@@ -447,8 +447,8 @@ class Run:
             target = f"{self._target}/slices?from={checked_count}&wait_s={wait_s:.3f}"
             answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
             is_last_answer = time.monotonic() >= deadline
-            # The problem of a queued run is provisional.
-            if answer["state"] != "queued" or answer["slices"]:
+            # Until a slice is saved, the problem may be provisional.
+            if checker or answer["slices"] or answer["state"] == "complete":
                 checker = checker or CertificateChecker(self._details, self._download_input)
                 for entry in answer["slices"]:
                     checker.check_next(entry)
@@ -473,8 +473,10 @@ class Run:
     @property
     def _details(self) -> dict[str, Any]:
         if self._cached_details is None:
-            details = self._transport.request_json("GET", f"{self._target}?job=1")
+            details: dict[str, Any] = self._transport.request_json("GET", f"{self._target}?job=1")
             check_problem(details, self._problem_sha256)
+            if has_provisional_problem(details):
+                return details
             self._cached_details = details
         return self._cached_details
 

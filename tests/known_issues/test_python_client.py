@@ -9,9 +9,8 @@ import time
 import parareal
 import pytest
 from support.command_models import COUNTER_MODEL, write_counter_job
-from support.compute_nodes import start_compute_nodes
 from support.harness import BINARY_DIRECTORY, REPOSITORY, poll_until, wait_until
-from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.model_builders import write_slab_python_model
 from support.scenarios import assert_promise, known_issue
 
 FETCH_SCRIPT = """
@@ -30,20 +29,6 @@ def select_model_interpreter(monkeypatch):
 
 def make_python_client(cluster):
     return parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
-
-
-@known_issue("wrong-220")
-def test_run_that_awaited_its_first_node_is_complete(start_cluster, tmp_path):
-    cluster = start_cluster(3, "--solve-slots", 0)
-    write_slab_python_model(tmp_path)
-    job = SLAB_JOB | {"model": {"source": tmp_path / "slab.model.py"}}
-    run = make_python_client(cluster).submit_job(job)
-    start_compute_nodes(cluster, 1)
-    cluster.run("wait", run.run_id)
-    try:
-        run.wait_until_complete()
-    except parareal.RunFailedError as error:
-        assert_promise(False, error)
 
 
 @known_issue("promise-168")

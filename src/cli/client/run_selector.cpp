@@ -39,6 +39,11 @@ Result<void> append_runs(ClusterClient& client, const std::string& query,
   return {};
 }
 
+json get_member_key(const json& run) {
+  return {run.at("ensemble").at("ensemble_id"), run.at("owner"),
+          run.at("ensemble").at("member_index")};
+}
+
 }  // namespace
 
 Result<std::string> resolve_run_id(ClusterClient& client, const std::string& prefix) {
@@ -146,15 +151,40 @@ Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& clie
     });
   }
   std::set<std::string> retried_ids;
+  // A retry between two others may have been deleted.
+  std::map<json, int> max_retry_counts;  // By member.
   for (const json& run : *runs) {
-    if (omits_retried_runs) retried_ids.insert(run.value("retried_run_id", ""));
+    if (!omits_retried_runs) break;
+    retried_ids.insert(run.value("retried_run_id", ""));
+    if (!run.contains("ensemble")) continue;
+    int& count = max_retry_counts[get_member_key(run)];
+    count = std::max(count, run.value("retry_count", 0));
   }
   std::vector<std::string> run_ids;
   for (const json& run : *runs) {
-    if (!retried_ids.contains(run.at("run_id"))) run_ids.push_back(run.at("run_id"));
+    const bool has_later_retry =
+        run.contains("ensemble") &&
+        run.value("retry_count", 0) < max_retry_counts[get_member_key(run)];
+    if (!has_later_retry && !retried_ids.contains(run.at("run_id")))
+      run_ids.push_back(run.at("run_id"));
   }
   if (run_ids.empty()) return make_error(ErrorCode::kNotFound, kEmptySelectionMessage);
   return run_ids;
+}
+
+Result<int> RunSelector::count_missing_members(ClusterClient& client) const {
+  if (!ensemble_ || !id_prefixes_.empty() || name_glob_ || states_) return 0;
+  RunSelector resolved = *this;
+  RETURN_IF_ERROR(resolved.resolve_ensemble(client));
+  const Result<json> runs = resolved.list_runs(client, {.is_brief = true, .newest_count = {}});
+  RETURN_IF_ERROR(runs);
+  std::set<int> member_indexes;
+  int member_count = 0;
+  for (const json& run : *runs) {
+    member_indexes.insert(run.at("ensemble").at("member_index").get<int>());
+    member_count = std::max(member_count, run.at("ensemble").at("member_count").get<int>());
+  }
+  return member_count - static_cast<int>(member_indexes.size());
 }
 
 }  // namespace parareal::cli

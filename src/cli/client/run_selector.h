@@ -30,9 +30,12 @@ class RunSelector {
 
   // The IDs in the order of the members, of the operands, or else of submission. Fails if the
   // selector is empty or selects no run. With `omits_retried_runs`, options select no run whose
-  // retry they select too.
+  // retry they select too, and only the latest retry of an ensemble's member.
   Result<std::vector<std::string>> select_run_ids(ClusterClient& client,
                                                   bool omits_retried_runs = false) const;
+
+  // The members without a run, if the selector names a whole ensemble. Otherwise 0.
+  Result<int> count_missing_members(ClusterClient& client) const;
 
  private:
   bool has_filter() const { return name_glob_ || owner_ || states_ || ensemble_; }

@@ -41,6 +41,9 @@ struct WaitCommand {
   Result<ExitCode> execute() {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
+    // First, or a concurrent submission could add members that are not awaited.
+    const Result<int> missing_count = selector.count_missing_members(**client);
+    RETURN_IF_ERROR(missing_count);
     const Result<std::vector<std::string>> run_ids =
         selector.select_run_ids(**client, /*omits_retried_runs=*/true);
     RETURN_IF_ERROR(run_ids);
@@ -51,7 +54,11 @@ struct WaitCommand {
       if (awaits_delivery) RETURN_IF_ERROR(wait_for_delivery(connection, status));
       report_outcome(status, exit_code);
     }
-    return exit_code;
+    if (*missing_count == 0) return exit_code;
+    print_warnings(
+        "the ensemble is incomplete",
+        {fmt::format("{} of its members were deleted or never submitted", *missing_count)});
+    return ExitCode::kFailure;
   }
 };
 

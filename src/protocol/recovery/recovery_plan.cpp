@@ -330,6 +330,14 @@ Metadata make_recovered_rows(const RecoveryPlan& plan, const pb::NodeInventory& 
                              Metadata metadata) {
   CHECK(std::ranges::count(plan.members, inventory.name(), &pb::Member::name) == 1,
         "node {} is no member of the recovered cluster", inventory.name());
+  // If the recovery is interrupted, the new holders may still lack these. A node that is no holder
+  // erases them once it runs. The record of a data set may have got another ID.
+  std::vector<bool> keeps_records;
+  keeps_records.reserve(plan.runs.size());
+  for (const RecoveredRun& run : plan.runs) {
+    keeps_records.push_back(run.value.summary().is_data_set() ||
+                            metadata.contains(kRecordKeyPrefix + run.value.summary().run_id()));
+  }
   // A slice log does not name its job, so it may belong to another one with the run's ID.
   for (const char* prefix : {kMemberKeyPrefix, kRunKeyPrefix, kRecordKeyPrefix,
                              kSavedSliceKeyPrefix, kRunEndKeyPrefix, kSliceKeyPrefix}) {
@@ -340,12 +348,14 @@ Metadata make_recovered_rows(const RecoveryPlan& plan, const pb::NodeInventory& 
   for (const pb::DirectoryInventory& directory : inventory.directories()) {
     digests.insert(directory.blob_digests().begin(), directory.blob_digests().end());
   }
-  for (const RecoveredRun& run : plan.runs) {
+  for (size_t index = 0; index < plan.runs.size(); ++index) {
+    const RecoveredRun& run = plan.runs[index];
     const pb::RunSummary& summary = run.value.summary();
     metadata[kRunKeyPrefix + summary.run_id()] = summary.SerializeAsString();
     if (!run.value.has_definition()) continue;
     add_pin_rows(run, digests, metadata);
-    if (std::ranges::count(summary.holders(), inventory.name(), &pb::NodeReference::name) > 0) {
+    if (keeps_records[index] ||
+        std::ranges::count(summary.holders(), inventory.name(), &pb::NodeReference::name) > 0) {
       add_record_rows(run, metadata);
     }
   }

@@ -15,17 +15,28 @@ bool is_retryable(const pb::RunStatus& run) {
   return run.state() == pb::RUN_STATE_FAILED || run.state() == pb::RUN_STATE_CANCELLED;
 }
 
-pb::Job make_retry_job(const pb::RunStatus& source) {
+uint64_t compute_source_hash(const pb::RunStatus& source) {
   pb::RunDefinition definition;
-  pb::Job& job = *definition.mutable_job() = source.job();
-  const uint64_t definition_hash = compute_definition_hash(definition);
+  *definition.mutable_job() = source.job();
+  return compute_definition_hash(definition);
+}
+
+// After a merge of two clusters, a retry's source may have been another job with the same ID.
+// `source_hash` is 0 if the source is deleted or provisional.
+bool is_retry_of(const pb::RetrySource& retry, const std::string& source_id, uint64_t source_hash) {
+  return retry.run_id() == source_id &&
+         !are_different_definitions(retry.definition_hash(), source_hash);
+}
+
+pb::Job make_retry_job(const pb::RunStatus& source) {
+  pb::Job job = source.job();
   job.set_priority(source.control().priority());
   job.set_deadline_at_ms(source.deadline_at_ms());
   job.set_is_deadline_infeasible(source.is_deadline_infeasible());
   job.set_retention_days(source.control().retention_days());
   pb::RetrySource& retry = *job.mutable_retry_source();
   retry.set_run_id(source.run_id());
-  retry.set_definition_hash(definition_hash);
+  retry.set_definition_hash(compute_source_hash(source));
   const std::string& disproving_code = source.disproving_failure_code();
   retry.set_reused_slice_count(disproving_code.empty() ? source.accepted_count() : 0);
   // The new request ID removes the cause of duplicate_run.
@@ -69,13 +80,22 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
                      : refuse_request(checked.error());
     }
     if (!response.has_run()) return handler_(std::move(response));
-    if (response.run().retry_source().run_id() != request_.run_id()) {
-      return refuse_request(make_error(
-          ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is no retry of {}",
-          request_.request_id(), response.run().run_id(), request_.run_id()));
+    job_ = response.run().job();
+    read_run(request_.run_id(), &RunRetry::handle_earlier_source);
+  }
+
+  void handle_earlier_source(pb::ClientResponse response) {
+    if (!response.has_run() && !has_error(response, ErrorCode::kNotFound))
+      return handler_(std::move(response));
+    if (!is_retry_of(job_.retry_source(), request_.run_id(),
+                     response.has_run() ? compute_source_hash(response.run()) : 0)) {
+      return refuse_request(make_error(ErrorCode::kConflict,
+                                       "request_id={:?} belongs to run_id={}, which is no retry of "
+                                       "{}; expected a new request ID",
+                                       request_.request_id(), compute_run_id(request_.request_id()),
+                                       request_.run_id()));
     }
     // The earlier request may not have confirmed the references to the job's data sets.
-    job_ = response.run().job();
     submit_job();
   }
 
@@ -105,7 +125,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   // Follows the predecessor's retries to the first one that can supply a final state.
   void handle_predecessor(pb::ClientResponse response) {
     if (response.has_run() && !retried_run_id_.empty() &&
-        response.run().retry_source().run_id() != retried_run_id_) {
+        !is_retry_of(response.run().retry_source(), retried_run_id_, retried_run_hash_)) {
       return refuse_request(make_error(
           ErrorCode::kConflict,
           "run_id={} continues run {}, but request_id={:?} belongs to another job; retry that run "
@@ -115,6 +135,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     if (response.is_run_deleted() || is_retryable(response.run())) {
       if (response.has_run()) awaited_run_id_ = response.run().run_id();
       retried_run_id_ = job_.predecessor_run_id();
+      retried_run_hash_ = response.has_run() ? compute_source_hash(response.run()) : 0;
       job_.set_predecessor_run_id(compute_run_id(format_retry_request_id(retried_run_id_)));
       return read_run(job_.predecessor_run_id(), &RunRetry::handle_predecessor);
     }
@@ -169,6 +190,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   bool has_restarted_ = false;
   std::string awaited_run_id_;  // The latest of the predecessor and its retries.
   std::string retried_run_id_;  // The run whose retry is being read, if any.
+  uint64_t retried_run_hash_ = 0;
 };
 
 }  // namespace
