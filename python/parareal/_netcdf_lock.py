@@ -11,16 +11,31 @@ class _NetcdfLock:
     def __init__(self) -> None:
         self._thread_state = threading.local()
 
-    def __enter__(self) -> None:
+    def acquire(self, blocking: bool = True) -> bool:
+        """Only a finalizer does not block, and it may have interrupted this thread's own call."""
         depth = getattr(self._thread_state, "depth", 0)
-        if depth == 0:
-            NETCDF4_PYTHON_LOCK.acquire()
+        if (depth > 0 and not blocking) or (depth == 0 and not self._acquire_shared_lock(blocking)):
+            return False
         self._thread_state.depth = depth + 1
+        return True
 
-    def __exit__(self, *exception: object) -> None:
+    def release(self) -> None:
         self._thread_state.depth -= 1
         if self._thread_state.depth == 0:
             NETCDF4_PYTHON_LOCK.release()
+
+    @staticmethod
+    def _acquire_shared_lock(blocking: bool) -> bool:
+        # After a failure, xarray's combined lock would keep the parts that it has acquired.
+        if not blocking and any(lock.locked() for lock in NETCDF4_PYTHON_LOCK.locks):
+            return False
+        return bool(NETCDF4_PYTHON_LOCK.acquire(blocking))
+
+    def __enter__(self) -> None:
+        self.acquire()
+
+    def __exit__(self, *exception: object) -> None:
+        self.release()
 
     def __reduce__(self) -> str:
         return "NETCDF_LOCK"

@@ -232,7 +232,7 @@ class Client:
             answer["run_id"],
             self._transport,
             self._executable,
-            None if has_provisional_problem(answer) else answer["problem_sha256"],
+            None if has_provisional_problem(answer) else answer.get("problem_sha256"),
         )
 
     def _submit_file(

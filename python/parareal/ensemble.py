@@ -177,14 +177,13 @@ class Ensemble(list[Run]):
         return Run(run_id, self._transport, self._executable)
 
     def _list_run_ids(self) -> list[str]:
-        """Includes the retried runs. As in the status, the first run's owner has the ensemble."""
+        """Includes the retried runs."""
         target = f"/v1/runs?brief=1&ensemble={self.ensemble_id}"
-        runs = [
-            run
+        return [
+            run["run_id"]
             for run in self._transport.request_json("GET", target)["runs"]
             if run["ensemble"]["ensemble_id"] == self.ensemble_id
         ]
-        return [run["run_id"] for run in runs if run["owner"] == runs[0]["owner"]]
 
     def _apply_operation(
         self, operation: Callable[[Run], Answer], states: tuple[str, ...] | None = None

@@ -339,7 +339,8 @@ class Run:
                 unverified=unverified,
             ),
             "run_id",
-            self.run_id,
+            # A chain's step may belong to any of its runs.
+            "" if step is not None and (chain or chain_from) else self.run_id,
         )
 
     def update(

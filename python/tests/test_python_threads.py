@@ -1,5 +1,6 @@
 """Threads that read and write NetCDF files through the client."""
 
+import gc
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -68,3 +69,21 @@ def test_index_of_a_region_may_be_text(runs: list[parareal.Run], tmp_path: Path)
     region: Any = {"x_index": "12"}
     with runs[0].open_dataset(tmp_path / "result.nc", region=region) as dataset:
         assert dataset.temperature.shape[-1] == 1
+
+
+def test_dropped_dataset_closes_its_file(runs: list[parareal.Run], tmp_path: Path) -> None:
+    runs[0].open_dataset(tmp_path / "result.nc").temperature.mean()
+    gc.collect()
+    assert tmp_path / "result.nc" not in [
+        path.resolve() for path in Path("/proc/self/fd").iterdir()
+    ]
+
+
+def test_step_of_a_chain_may_be_a_predecessors(
+    cluster: Cluster, runs: list[parareal.Run], tmp_path: Path
+) -> None:
+    client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
+    run = client.submit_job(TINY_JOB | {"continue_from": runs[0]})
+    run.wait_until_complete()
+    with run.open_dataset(tmp_path / "result.nc", chain=True, step=20) as dataset:
+        assert dataset.run_id == runs[0].run_id

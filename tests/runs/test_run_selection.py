@@ -128,3 +128,24 @@ def test_expiry_waits_for_a_queued_continuation(start_cluster: ClusterFactory) -
     cluster.run("release", later_id)
     cluster.run("wait", later_id)
     wait_until(has_expired)
+
+
+def test_deletion_by_state_includes_the_continuations_that_it_fails(
+    start_cluster: ClusterFactory, make_job: JobFactory
+) -> None:
+    cluster = start_cluster(3)
+    run_id = cluster.submit_by_http(SLEEPING_JOB)
+    ensemble = {"perturbation": {"count": 100, "amplitude": 0.01}}
+    cluster.run("submit", make_job(continue_from=run_id, ensemble=ensemble))
+    cluster.run("delete", "--state", "queued,running")
+    assert cluster.read_json("list")["runs"] == []
+
+
+def test_ensemble_id_selects_the_members_of_all_owners(
+    cluster: Cluster, make_job: JobFactory, name: str
+) -> None:
+    client = connect_client(cluster)
+    ensemble = client.submit_ensemble(make_job(ensemble={"values": {"owner": [name, f"{name}-2"]}}))
+    assert len(cluster.read_json_lines("wait", "--ensemble", ensemble.ensemble_id)) == 2
+    ensemble.delete()
+    assert client.list_runs(owner=name) == client.list_runs(owner=f"{name}-2") == []

@@ -107,17 +107,16 @@ Result<void> RunSelector::resolve_ensemble(ClusterClient& client) {
   members.owner_ = owner_;
   const Result<json> runs = members.list_runs(client, {.is_brief = true, .newest_count = {}});
   RETURN_IF_ERROR(runs);
-  std::set<std::pair<std::string, std::string>> ids_and_owners;
-  for (const json& run : *runs)
-    ids_and_owners.emplace(run.at("ensemble").at("ensemble_id"), run.value("owner", ""));
-  if (ids_and_owners.empty()) return make_error(ErrorCode::kNotFound, kEmptySelectionMessage);
-  if (ids_and_owners.size() > 1) {
+  std::set<std::string> ids;
+  for (const json& run : *runs) ids.insert(run.at("ensemble").at("ensemble_id"));
+  if (ids.empty()) return make_error(ErrorCode::kNotFound, kEmptySelectionMessage);
+  if (ids.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} ensembles have the name {:?}; expected one of their IDs, or --owner, as "
                       "`parareal list --ensembles` prints them",
-                      ids_and_owners.size(), *ensemble_);
+                      ids.size(), *ensemble_);
   }
-  ensemble_ = ids_and_owners.begin()->first;
+  ensemble_ = *ids.begin();
   return {};
 }
 

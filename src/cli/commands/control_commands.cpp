@@ -114,10 +114,23 @@ struct CancelCommand : SelectedRuns {
   Result<ExitCode> execute() { return apply_operation(&RemoteRun::cancel, print_run_summary); }
 };
 
+// The deletion of its predecessor fails a queued run, which then has no result to protect.
+bool has_failed_for_predecessor(const RemoteRun& run) {
+  const Result<json> status = run.get_status();
+  return status && status->at("state") == "failed" && status->at("accepted_count") == 0 &&
+         status->at("error").at("code").get<std::string>().starts_with("predecessor_");
+}
+
 struct DeleteCommand : SelectedRuns {
   Result<ExitCode> execute() {
-    const auto delete_run = [](const RemoteRun& run) -> Result<json> {
-      RETURN_IF_ERROR(run.remove());
+    const auto delete_run = [](RemoteRun run) -> Result<json> {
+      Result<void> outcome = run.remove();
+      if (!outcome && outcome.error().code == ErrorCode::kConflict &&
+          has_failed_for_predecessor(run)) {
+        run.set_expected_states("failed");
+        outcome = run.remove();
+      }
+      RETURN_IF_ERROR(outcome);
       return json{{"run_id", run.get_id()}, {"deleted", true}};
     };
     return apply_operation(delete_run, [](const json& answer) {

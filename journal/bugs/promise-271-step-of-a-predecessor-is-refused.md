@@ -1,0 +1,11 @@
+# `open_dataset` refused a chain's step of a predecessor
+
+**Found by** an independent test of the clients' fixes, run by a model. It was never released.
+
+**Symptom.** With `chain=True` and such a `step`, it raised "was replaced".
+
+**Cause.** wrong-161's fix expects the handle's `run_id` in the file, which here has the predecessor's.
+
+**Fix.** That comparison is omitted for a chain's step. The path's lock still separates threads; another process that replaces the file in that moment is not noticed.
+
+**Test.** `test_step_of_a_chain_may_be_a_predecessors`.
