@@ -105,9 +105,9 @@ def test_no_member_fails_for_the_number_of_simultaneous_starts(start_cluster, ma
     restart_with_keys(cluster, max_started_runs=500)
     keys = TINY_JOB | {"steps": 4, "slices": 1, "model": {"grid": [8, 8, 2]}}
     first_id = cluster.submit(make_job(**keys))
-    ensemble = {"perturbation": {"count": 400, "amplitude": 0.01}}
+    ensemble = {"perturbation": {"count": 490, "amplitude": 0.01}}
     cluster.run("submit", make_job(**keys, continue_from=first_id, ensemble=ensemble))
-    start_compute_nodes(cluster, 1, slot_count=2)
+    start_compute_nodes(cluster, 2)
 
     def list_errors():
         runs = cluster.send_request(0, "GET", "/v1/runs?state=failed&limit=1").body.get("runs", [])
@@ -119,12 +119,19 @@ def test_no_member_fails_for_the_number_of_simultaneous_starts(start_cluster, ma
 
 @known_issue("hang-202", is_race=True)
 def test_continuation_survives_a_slow_transfer_of_its_bundle(start_cluster, tmp_path):
-    cluster = start_cluster(4, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
-    cluster.configure_node(3, role="compute", solve_slots=1, bundle_cache_directory="bundles")
+    cluster = start_cluster(5, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+    compute_indexes = (
+        3,
+        4,
+    )  # The refusal of a fleet's only machine would not fail the run at once.
+    for index in compute_indexes:
+        cluster.configure_node(
+            index, role="compute", solve_slots=1, bundle_cache_directory="bundles"
+        )
     faults.install_link_proxies(cluster)
     job_path = write_counter_job(tmp_path / "first.toml")
     (tmp_path / "counter/table.bin").write_bytes(random.Random(1).randbytes(16 * faults.MIB))
-    cluster.kill_node(3)
+    kill_nodes(cluster, *compute_indexes)
     client = cluster.make_client(0)
     first_id = client.submit(job_path)
     keys = {"steps": 8, "slices": 4, "step_multiple": 2, "continue_from": first_id}
@@ -135,8 +142,9 @@ def test_continuation_survives_a_slow_transfer_of_its_bundle(start_cluster, tmp_
     cluster.kill_node(3)
     faults.wipe_disk(cluster, 3)
     shutil.rmtree(cluster.get_node_directory(3) / "bundles")
-    cluster.start_node(3)
-    cluster.link_proxies.rates_bytes_s.update({(index, 3): 1e6 for index in range(3)})
+    for index in compute_indexes:
+        cluster.start_node(index)
+        cluster.link_proxies.rates_bytes_s.update({(source, index): 1e6 for source in range(3)})
     cluster.wait_until_connected()
     client.run("release", run_id)
     error = poll_until(lambda: cluster.get_status(run_id).get("error"), 20)
