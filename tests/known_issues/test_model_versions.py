@@ -6,7 +6,12 @@ import sys
 
 import pytest
 from support.isolation import requires_namespaces
-from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin, write_slab_python_model
+from support.model_builders import (
+    SLAB_JOB,
+    compile_library,
+    compile_slab_plugin,
+    write_slab_python_model,
+)
 from support.scenarios import FINAL_STATES, assert_promise, known_issue
 
 

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from support.command_models import COUNTER_SCRIPT, read_files, write_command_job, write_counter_job
 from support.harness import wait_until
-from support.scenarios import FINAL_STATES, assert_promise, known_issue
+from support.scenarios import FINAL_STATES, HEARTBEAT_OPTIONS, assert_promise, known_issue
 
 # Names its restart after its time, and reads the pattern's first match.
 DATED_RESTART_SCRIPT = """#!/bin/sh
@@ -141,9 +141,9 @@ def test_result_keeps_the_start_file_to_which_the_model_links(client, tmp_path):
 
 
 @known_issue("hang-255")
-def test_late_comparison_does_not_exceed_the_solve_timeout(cluster, build_model, tmp_path):
-    """A slice takes 0.5 s. The second annual output is in the slice with index 13."""
-    body = """usleep(50000 * (end_step - step));
+def test_late_comparison_does_not_exceed_the_solve_timeout(start_cluster, build_model, tmp_path):
+    """A slice takes 0.3 s. The second annual output is in the slice with index 13."""
+    body = """usleep(30000 * (end_step - step));
   while (step++ < end_step) {
     char name[64];
     sprintf(name, step % 135 == 1 ? "annual_%ld.txt" : "snapshot_%ld.txt", step);
@@ -152,7 +152,8 @@ def test_late_comparison_does_not_exceed_the_solve_timeout(cluster, build_model,
   write_record("restart.nc", end_step, 0);"""
     state = [{"write": "restart.nc", "read": "start.nc"}]
     model = build_model(body, state=state, outputs=["snapshot_*.txt", "annual_*.txt"])
-    job = {"steps": 160, "slices": 16, "solve_timeout_s": 6, "model": model}
+    job = {"steps": 160, "slices": 16, "solve_timeout_s": 4, "model": model}
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
     run_id = cluster.submit(write_command_job(tmp_path / "job.toml", job))
 
     def find_end():
