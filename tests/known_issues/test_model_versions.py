@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import sys
 
 import pytest
@@ -70,7 +71,11 @@ def test_request_id_of_a_queued_continuation_refuses_another_job(cluster, make_j
 @known_issue("promise-263")
 def test_bundle_omits_an_unrelated_script_on_the_module_path(client, tmp_path):
     write_slab_python_model(tmp_path / "model")
-    client.environment = {"PYTHONPATH": tmp_path / "model"}
+    options = ["--without-pip", "--system-site-packages"]
+    subprocess.run([sys.executable, "-m", "venv", *options, tmp_path / "venv"], check=True)
+    (site_directory,) = tmp_path.glob("venv/lib/python3*/site-packages")
+    (site_directory / "project.pth").write_text(f"{tmp_path}/model\n")
+    client.environment = {"PARAREAL_PYTHON": tmp_path / "venv/bin/python"}
 
     def bundle_with_script(text):
         (tmp_path / "model/plot.py").write_text(text)

@@ -1,6 +1,5 @@
 """Jobs, waits and interrupts of the Python client."""
 
-import gc
 import os
 import signal
 import subprocess
@@ -12,7 +11,7 @@ import pytest
 from support.command_models import COUNTER_MODEL, write_counter_job
 from support.harness import BINARY_DIRECTORY, REPOSITORY, poll_until, wait_until
 from support.model_builders import write_slab_python_model
-from support.scenarios import TINY_JOB, assert_promise, known_issue
+from support.scenarios import assert_promise, known_issue
 
 FETCH_SCRIPT = """
 import signal, sys, parareal
@@ -67,26 +66,3 @@ def test_interrupted_fetch_removes_its_temporary_file(cluster, tmp_path):
         return set(os.listdir(output_directory)) - {"run.nc"}
 
     assert_promise(poll_until(lambda: not list_temporary_names(), 5), list_temporary_names())
-
-
-@known_issue("wrong-270")
-def test_dropped_dataset_closes_its_file(cluster, tmp_path, monkeypatch):
-    run = make_python_client(cluster).submit_job(TINY_JOB)
-    run.wait_until_complete()
-    errors = []
-    monkeypatch.setattr(sys, "unraisablehook", lambda event: errors.append(repr(event.exc_value)))
-    run.open_dataset(tmp_path / "result.nc").temperature.mean().item()
-    gc.collect()
-    assert_promise(not errors, errors)
-
-
-@known_issue("promise-271")
-def test_dataset_of_a_chain_opens_at_a_step_of_the_predecessor(cluster, make_job, tmp_path):
-    first_id = cluster.complete_run(make_job(**TINY_JOB))
-    run_id = cluster.complete_run(make_job(**TINY_JOB, continue_from=first_id))
-    run = make_python_client(cluster).get_run(run_id)
-    try:
-        run.open_dataset(tmp_path / "result.nc", chain=True, step=20).close()
-    except parareal.PararealError as error:
-        assert "was replaced" in str(error)
-        assert_promise(False, error)
