@@ -102,10 +102,10 @@ def test_full_temporary_directory_is_no_final_refusal(start_cluster, tmp_path):
 @known_issue("hang-204", is_race=True)
 def test_no_member_fails_for_the_number_of_simultaneous_starts(start_cluster, make_job):
     cluster = start_cluster(3, "--solve-slots", 0)
-    restart_with_keys(cluster, max_started_runs=500)
+    restart_with_keys(cluster, max_started_runs=1000)
     keys = TINY_JOB | {"steps": 4, "slices": 1, "model": {"grid": [8, 8, 2]}}
     first_id = cluster.submit(make_job(**keys))
-    ensemble = {"perturbation": {"count": 490, "amplitude": 0.01}}
+    ensemble = {"perturbation": {"count": 900, "amplitude": 0.01}}
     cluster.run("submit", make_job(**keys, continue_from=first_id, ensemble=ensemble))
     start_compute_nodes(cluster, 2)
 
@@ -113,7 +113,7 @@ def test_no_member_fails_for_the_number_of_simultaneous_starts(start_cluster, ma
         runs = cluster.send_request(0, "GET", "/v1/runs?state=failed&limit=1").body.get("runs", [])
         return [run["error"] for run in runs]
 
-    errors = poll_until(list_errors, 15)
+    errors = poll_until(list_errors, 20)
     assert_promise(not errors, errors)
 
 
