@@ -14,6 +14,6 @@ new ID would deliver it twice, and give an ensemble two members with one index.
 
 **Limit.** In a cluster that 0.5.0 has merged, a perturbed member's wrong predecessor is not detected.
 
-**Cost.** `--chain` is refused for a continuation of an inner slice whose state was modified over HTTP, or perturbed with `--member`.
+**Cost.** `--chain` was refused for a continuation of an inner slice with a modified state, until the fix of promise-244.
 
 **Tests.** `RecoveryPlanTest.MergeKeepsOrReportsEverythingOfTwoDescendantsOfABackup`, `tests/cluster/test_restore_and_merge.py`.

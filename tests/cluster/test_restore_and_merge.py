@@ -1,6 +1,7 @@
 """`cluster recover --merge` of two clusters that have given the same IDs different contents."""
 
 import contextlib
+import hashlib
 import shutil
 import sqlite3
 from collections.abc import Callable
@@ -130,15 +131,21 @@ def test_chain_joins_a_perturbed_state_and_no_other_one(
     for source, member_options in (
         (first_id, ["--member", 0]),
         ({"run": first_id, "slice": 0}, []),
+        ({"run": first_id, "slice": 0}, ["--member", 0]),
     ):
         job_path = make_job(continue_from=source, steps=40, slices=2, ensemble=ensemble)
         run_id = cluster.run("submit", job_path, *member_options).stdout.split()[0]
         cluster.run("wait", run_id)
         cluster.run("fetch", run_id, *options)
-    # Nothing in this job says why its state is not its predecessor's.
+    # As after a merge by release 0.5.0, a later job has the ID of the predecessor.
     job = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
-    other_id = cluster.submit_by_http(job | {"inherited_error_bound": 0})
+    later_id = hashlib.sha256(b"later").hexdigest()[:16]
+    other_id = cluster.submit_by_http(
+        job | {"predecessor_run_id": later_id, "inherited_error_bound": 0}
+    )
     cluster.run("wait", other_id)
+    cluster.run("submit", make_job(steps=40, slices=2, tolerance=0), "--request-id", "later")
+    cluster.run("wait", later_id)
     assert "not the continued one" in cluster.run("fetch", other_id, *options, exit_code=2).stderr
 
 

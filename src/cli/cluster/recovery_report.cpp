@@ -20,13 +20,17 @@ using nlohmann::json;
 json make_run_report(const RecoveredRun& run) {
   constexpr std::array<std::string_view, 4> kStates{"running", "complete", "failed", "cancelled"};
   const pb::Job& job = run.value.definition().job();
-  const pb::RunState state = run.value.summary().state();
+  const pb::RunSummary& summary = run.value.summary();
+  const pb::RunState state = summary.state();
+  int saved_count = static_cast<int>(run.slices.size());
+  if (summary.has_final_saved_count())
+    saved_count = std::min(saved_count, summary.final_saved_count());
   const bool is_queued = state == pb::RUN_STATE_RUNNING && job.awaits_predecessor();
   return {{"run_id", run.value.summary().run_id()},
           {"name", job.name()},
           {"state", is_queued ? "queued" : get_choice_name(kStates, state)},
           {"slice_count", job.problem().slice_count()},
-          {"saved_count", run.slices.size()},
+          {"saved_count", saved_count},
           {"missing_output_count", run.missing_output_count},
           {"missing_input_count", run.missing_input_count},
           {"is_reopened", run.is_reopened},

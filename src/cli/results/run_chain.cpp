@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <cstdint>
 
 #include "job/job_conditions.h"
 #include "job/output_json.h"
@@ -79,12 +80,19 @@ Result<void> check_layouts(const RunDescription& earlier, const RunDescription& 
 }
 
 // Whether the run was submitted with a changed state of its predecessor, as by a perturbation.
-// The cluster compares the state only if it is the final one.
-Result<bool> has_modified_state(const RemoteRun& run, bool continues_final_state) {
+// The cluster compares the state only if it is the final one. Otherwise, another job that a
+// restored cluster has given the predecessor's ID is recognized by its later submission.
+Result<bool> has_modified_state(const RemoteRun& run, const RemoteRun& predecessor,
+                                bool continues_final_state) {
   const Result<json> status = run.get_status("?job=1");
   RETURN_IF_ERROR(status);
-  return status->contains(json::json_pointer("/ensemble/settings/perturbation.realization")) ||
-         (continues_final_state && status->value("has_other_initial_state", false));
+  if (status->contains(json::json_pointer("/ensemble/settings/perturbation.realization")))
+    return true;
+  if (continues_final_state) return status->value("has_other_initial_state", false);
+  const Result<json> predecessor_status = predecessor.get_status("");
+  RETURN_IF_ERROR(predecessor_status);
+  return predecessor_status->value("submitted_at_ms", INT64_MAX) <=
+         status->value("submitted_at_ms", int64_t{0});
 }
 
 // Empty at the first run that `options` selects.
@@ -129,7 +137,7 @@ Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
   if (initial_state != nullptr && initial_state->digest() != saved_digest) {
     const int slice_count = predecessor->get_job().get_problem().slice_count();
     const Result<bool> is_modified = has_modified_state(
-        result.get_run(), last_slice->certificate.slice_index() == slice_count - 1);
+        result.get_run(), *run, last_slice->certificate.slice_index() == slice_count - 1);
     RETURN_IF_ERROR(is_modified);
     if (!*is_modified) {
       return refuse_predecessor(fmt::format(

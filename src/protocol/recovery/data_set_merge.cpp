@@ -17,7 +17,7 @@ const pb::DataSet& get_data_set(const pb::Register& value) { return value.defini
 
 bool has_same_content(const pb::Register& first, const pb::Register& second) {
   return get_data_set(first).has_content() && get_data_set(second).has_content() &&
-         is_same_record(first.definition(), second.definition());
+         is_same_data_set(get_data_set(first), get_data_set(second));
 }
 
 // Each earlier generation has a tombstone or a record, so `max_generation` bounds the search.

@@ -4,52 +4,80 @@
 
 #include "common/run_id.h"
 #include "protocol/record/job_identity.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
 
-// The other fields of a job, such as its deadline, do not affect its states.
-pb::RunDefinition extract_computation(pb::RunDefinition definition) {
-  if (is_provisional(definition)) return definition;
-  pb::Job job;
-  job.mutable_problem()->Swap(definition.mutable_job()->mutable_problem());
-  *definition.mutable_job() = std::move(job);
-  return definition;
+// The prefix is invalid UTF-8, so no client's request ID has it.
+std::string compute_replacement_id(const std::string& predecessor_run_id) {
+  return compute_run_id("\xff/replaced/" + predecessor_run_id);
 }
 
-// Whether `predecessor` has the states of the run that had its ID in the cluster of `run`.
-bool is_link_intact(const RecoveredRun& run, const RecoveredRun& predecessor) {
-  if (run.source_rank == predecessor.source_rank) return true;
-  const auto version =
-      std::ranges::find(predecessor.other_versions, run.source_rank, &OtherVersion::source_rank);
-  if (version != predecessor.other_versions.end() &&
-      (version->value.has_definition()
-           ? is_same_record(extract_computation(version->value.definition()),
-                            extract_computation(predecessor.value.definition()))
-           : get_submission_time_ms(version->value) == get_submission_time_ms(predecessor.value))) {
+// Whether `predecessor` has the states of the run that had its ID in the cluster of `source_rank`.
+bool is_link_intact(const pb::RunDefinition& definition, int source_rank,
+                    const RecoveredRun& predecessor, const EvidenceById& all_evidence) {
+  if (has_same_states(predecessor.value.summary().run_id(), source_rank, predecessor.source_rank,
+                      all_evidence)) {
     return true;
   }
-  const pb::Job& job = run.value.definition().job();
-  const std::string digest = get_initial_state_digest(job.problem());
-  return !job.awaits_predecessor() &&
-         std::ranges::any_of(predecessor.slices, [&](const pb::SavedSlice& slice) {
-           return slice.certificate().output().digest() == digest;
-         });
+  if (definition.job().awaits_predecessor()) return false;
+  const pb::Problem& problem = definition.job().problem();
+  const std::string digest = get_initial_state_digest(problem);
+  const pb::Problem& earlier_problem = predecessor.value.definition().job().problem();
+  bool has_continued_slice = false;
+  for (const pb::SavedSlice& slice : predecessor.slices) {
+    if (slice.certificate().output().digest() == digest) return true;
+    has_continued_slice |= get_end_step_index(earlier_problem, slice.certificate().slice_index()) ==
+                           problem.first_step_index();
+  }
+  // A tombstone of release 0.5.0 names no submission. A job that a restored cluster has given the
+  // ID is newer than the continuation, and `fetch --chain` compares the states once both exist.
+  const auto version =
+      std::ranges::find(predecessor.other_versions, source_rank, &OtherVersion::source_rank);
+  return version != predecessor.other_versions.end() &&
+         get_submission_time_ms(version->value) == 0 &&
+         (!has_continued_slice || definition.job().has_other_initial_state()) &&
+         get_submission_time_ms(predecessor.value) <= definition.submitted_at_ms();
+}
+
+// Null unless the run has a record.
+const RecoveredRun* find_run(const RecoveredRuns& runs, const std::string& run_id) {
+  const auto run = runs.find(run_id);
+  return run != runs.end() && run->second.value.has_definition() ? &run->second : nullptr;
+}
+
+// Another cluster's version of the run still has the ID that an earlier merge has replaced.
+void restore_link(const EvidenceById& all_evidence, const RecoveredRuns& runs, RecoveredRun& run) {
+  const pb::RunDefinition& definition = run.value.definition();
+  for (const OtherVersion& version : run.other_versions) {
+    const pb::RunDefinition& other = version.value.definition();
+    const std::string& predecessor_id = other.job().predecessor_run_id();
+    const RecoveredRun* predecessor = find_run(runs, predecessor_id);
+    if (predecessor &&
+        definition.job().predecessor_run_id() == compute_replacement_id(predecessor_id) &&
+        is_same_record({run.source_rank, &definition}, {version.source_rank, &other},
+                       all_evidence) &&
+        is_link_intact(definition, version.source_rank, *predecessor, all_evidence)) {
+      run.value.mutable_definition()->mutable_job()->set_predecessor_run_id(predecessor_id);
+    }
+  }
 }
 
 }  // namespace
 
-void check_predecessor_links(RecoveredRuns& runs) {
+void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& runs) {
   for (auto& [run_id, run] : runs) {
-    const auto predecessor = runs.find(run.value.definition().job().predecessor_run_id());
-    if (predecessor == runs.end() || !predecessor->second.value.has_definition() ||
-        is_link_intact(run, predecessor->second)) {
-      continue;
+    const std::string predecessor_id = run.value.definition().job().predecessor_run_id();
+    const RecoveredRun* predecessor = find_run(runs, predecessor_id);
+    if (!predecessor) {
+      restore_link(all_evidence, runs, run);
+    } else if (!is_link_intact(run.value.definition(), run.source_rank, *predecessor,
+                               all_evidence)) {
+      run.has_lost_predecessor = true;
+      run.value.mutable_definition()->mutable_job()->set_predecessor_run_id(
+          compute_replacement_id(predecessor_id));
     }
-    run.has_lost_predecessor = true;
-    // The prefix is invalid UTF-8, so no client's request ID has it.
-    run.value.mutable_definition()->mutable_job()->set_predecessor_run_id(
-        compute_run_id("\xff/replaced/" + predecessor->first));
   }
 }
 

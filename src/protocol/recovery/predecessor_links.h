@@ -6,7 +6,8 @@
 namespace parareal {
 
 // Gives each such continuation a predecessor_run_id that no run has. Its status, its start and
-// `fetch --chain` then treat the predecessor as unknown.
-void check_predecessor_links(RecoveredRuns& runs);
+// `fetch --chain` then treat the predecessor as unknown. Undoes that for a link that is intact
+// again.
+void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& runs);
 
 }  // namespace parareal

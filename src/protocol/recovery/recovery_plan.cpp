@@ -150,7 +150,7 @@ void mark_record_lost(pb::Member& first_member, pb::RunSummary& summary) {
 }
 
 RecoveredRuns merge_runs(const std::vector<SourceCluster>& clusters, int64_t wall_time_ms) {
-  std::map<std::string, RunEvidence> evidence_by_run_id;
+  EvidenceById evidence_by_run_id;
   for (const SourceCluster& cluster : clusters) {
     const auto get_evidence = [&](const std::string& run_id) -> ClusterEvidence& {
       return evidence_by_run_id[run_id].try_emplace(cluster.rank, &cluster).first->second;
@@ -164,9 +164,9 @@ RecoveredRuns merge_runs(const std::vector<SourceCluster>& clusters, int64_t wal
   }
   RecoveredRuns runs;
   for (const auto& [run_id, evidence] : evidence_by_run_id)
-    runs[run_id] = merge_run(evidence, wall_time_ms);
+    runs[run_id] = merge_run(evidence, wall_time_ms, evidence_by_run_id);
   merge_data_sets(runs);
-  check_predecessor_links(runs);
+  check_predecessor_links(evidence_by_run_id, runs);
   return runs;
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <random>
 #include <set>
 
@@ -76,7 +77,7 @@ class History {
     for (int count = world_->draw_index(max_count); count > 0; --count) {
       ++world_->time_ms;
       const std::string run_id = draw_run_id();
-      const int choice = world_->draw_index(12);
+      const int choice = world_->draw_index(13);
       if (choice == 0) {
         toggle_name(fmt::format("token/user-{}", world_->draw_index(kNameCount)));
       } else if (choice <= 3) {
@@ -93,6 +94,31 @@ class History {
   const pb::Register* resolve_name(const std::string& name) const {
     const auto record = records_.find(find_id(name));
     return record == records_.end() ? nullptr : &get_register(record->second);
+  }
+
+  // The problem that the run has once it has started. Empty if it lacks a predecessor for that.
+  std::optional<pb::Problem> resolve_problem(const std::string& run_id) const {
+    const auto record = records_.find(run_id);
+    if (record == records_.end() || !get_register(record->second).has_definition())
+      return std::nullopt;
+    const pb::Job& job = get_job(get_register(record->second));
+    pb::Problem problem = job.problem();
+    if (!job.awaits_predecessor()) return problem;
+    const std::optional<pb::Problem> earlier_problem = resolve_problem(job.predecessor_run_id());
+    if (!earlier_problem) return std::nullopt;
+    add_input(kInitialStateInputName, compute_output(*earlier_problem, kSliceCount - 1), problem);
+    return problem;
+  }
+
+  void delete_run(const std::string& run_id) { delete_record(records_.at(run_id)); }
+
+  // Gives the tombstones the fields of release 0.5.0.
+  void clear_deleted_submissions() {
+    for (auto& [id, record] : records_) {
+      pb::RunSummary& summary = *record.mutable_stored()->mutable_decided()->mutable_summary();
+      summary.clear_deleted_submitted_at_ms();
+      summary.clear_deleted_import_id();
+    }
   }
 
   pb::DirectoryInventory make_directory() const {
@@ -206,6 +232,7 @@ class History {
                 predecessor.slices(kSliceCount - 1).certificate().output().digest(),
                 *job.mutable_problem());
       job.clear_awaits_predecessor();
+      job.set_replaced_state_digest("");
     }
     const int slice_index = record.slices_size();
     pb::Certificate& certificate = *record.add_slices()->mutable_certificate();
@@ -218,6 +245,10 @@ class History {
     pb::Register& value = *record.mutable_stored()->mutable_decided();
     value.mutable_summary()->set_version(value.summary().version() + 1);
     if (choice == 4) return delete_record(record);
+    if (choice == 12) {
+      set_outcome(value, pb::RUN_STATE_CANCELLED, world_->time_ms);
+      return;
+    }
     if (choice > 6) return advance_run(record);
     pb::RunControl change;
     change.set_version(value.summary().control().version());
@@ -254,7 +285,7 @@ class Merge {
         const pb::Register& value = get_register(record);
         if (!value.has_definition()) continue;
         if (get_data_set(value).has_access_token()) {
-          check_token_is_kept(value);
+          check_token_is_kept(value, source == &members_);
         } else if (value.summary().is_data_set()) {
           check_data_set_is_kept(value, source == &members_);
         } else {
@@ -291,6 +322,16 @@ class Merge {
     return run == plan_.runs.end() ? nullptr : &*run;
   }
 
+  // Equal problems may belong to jobs that differ in other fields.
+  bool has_other_ancestor(const pb::Job& job) const {
+    const RecoveredRun* predecessor = find_run(job.predecessor_run_id());
+    return predecessor &&
+           (predecessor->has_other_job || !get_job(predecessor->value).data_set_ids().empty() ||
+            std::ranges::any_of(predecessor->other_versions, &OtherVersion::is_deleted) ||
+            !predecessor->value.has_definition() ||
+            has_other_ancestor(get_job(predecessor->value)));
+  }
+
   bool is_deleted_by_members(const pb::Register& value) const {
     const auto record = members_.get_records().find(value.summary().run_id());
     return record != members_.get_records().end() &&
@@ -298,8 +339,12 @@ class Merge {
                value.definition().submitted_at_ms();
   }
 
-  void check_token_is_kept(const pb::Register& value) const {
+  void check_token_is_kept(const pb::Register& value, bool is_of_members) const {
     const RecoveredRun& token = *find_run(value.summary().run_id());
+    const Digest& secret_digest = get_data_set(value).access_token().secret_digest();
+    if (is_of_members && !world_.revoked_secrets.contains(secret_digest)) {
+      EXPECT_EQ(get_data_set(token.value).access_token().secret_digest(), secret_digest);
+    }
     EXPECT_TRUE(token.has_dropped_record || token.has_other_job ||
                 get_data_set(token.value).access_token().secret_digest() ==
                     get_data_set(value).access_token().secret_digest());
@@ -327,6 +372,19 @@ class Merge {
       EXPECT_TRUE(!is_of_members && is_deleted_by_members(value) && run.has_dropped_record);
       return;
     }
+    const std::string& run_id = value.summary().run_id();
+    const auto expected_problem = (is_of_members ? members_ : merged_).resolve_problem(run_id);
+    const auto problem = result_.resolve_problem(run_id);
+    const bool has_expected_problem =
+        problem && expected_problem &&
+        problem->SerializeAsString() == expected_problem->SerializeAsString();
+    const pb::Job& job = get_job(run.value);
+    if (!is_of_members && has_expected_problem &&
+        job.predecessor_run_id() == get_job(value).predecessor_run_id() &&
+        job.retention_days() == get_job(value).retention_days() && job.data_set_ids().empty() &&
+        !has_other_ancestor(job)) {
+      EXPECT_FALSE(run.has_other_job);
+    }
     const bool is_same_submission =
         run.value.definition().submitted_at_ms() == value.definition().submitted_at_ms();
     if (!is_of_members && !is_same_submission &&
@@ -337,8 +395,14 @@ class Merge {
                 get_job(value).problem().SerializeAsString());
     }
     EXPECT_GE(std::ssize(run.slices), record.slices_size());
-    EXPECT_TRUE(is_active(value.summary()) ||
-                run.value.summary().state() == pb::RUN_STATE_COMPLETE);
+    EXPECT_TRUE(has_expected_problem || !problem || !expected_problem);
+    const pb::RunState state = run.value.summary().state();
+    if (is_of_members) {
+      EXPECT_TRUE(state == value.summary().state() ||
+                  (is_active(value.summary()) && state == pb::RUN_STATE_COMPLETE));
+    } else if (value.summary().state() == pb::RUN_STATE_COMPLETE) {
+      EXPECT_NE(state, pb::RUN_STATE_RUNNING);
+    }
     EXPECT_GE(get_retention_limit_days(run.value), get_retention_limit_days(value));
     if (is_held(value.summary()) && is_active(run.value.summary())) {
       EXPECT_TRUE(is_held(run.value.summary()) && awaits_queue(run.value.summary()));
@@ -415,6 +479,55 @@ TEST(RecoveryPlanTest, MergeKeepsOrReportsEverythingOfTwoDescendantsOfABackup) {
     }
   }
   for (const auto& [name, count] : finding_counts) EXPECT_GT(count, kSeedCount / 20) << name;
+}
+
+TEST(RecoveryPlanTest, TombstoneWithoutASubmissionKeepsTheLinkToARestoredPredecessor) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world{std::mt19937_64(seed)};
+    History original(world);
+    original.apply_operations(16);
+    History restored = original;
+    restored.recover();
+    original.apply_operations(96);
+    original.clear_deleted_submissions();
+    const Merge merge(world, restored, original);
+    for (const RecoveredRun& run : merge.get_plan().runs)
+      EXPECT_FALSE(run.has_lost_predecessor && !get_job(run.value).awaits_predecessor());
+  }
+}
+
+TEST(RecoveryPlanTest, MergeAfterTheDeletionOfOtherJobsRestoresEveryLink) {
+  int restored_link_count = 0;
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world{std::mt19937_64(seed)};
+    History original(world);
+    History restored = original;
+    restored.recover();
+    original.apply_operations(32);
+    restored.apply_operations(8);
+    const Merge merge(world, restored, original);
+    History members = merge.get_result();
+    for (const RecoveredRun& run : merge.get_plan().runs) {
+      if (run.has_other_job && !run.value.summary().is_data_set())
+        members.delete_run(run.value.summary().run_id());
+    }
+    const Merge repetition(world, members, original);
+    repetition.check_result();
+    for (const RecoveredRun& run : merge.get_plan().runs) {
+      if (!run.has_lost_predecessor || run.has_other_job || run.source_rank == 0) continue;
+      const std::string& run_id = run.value.summary().run_id();
+      const std::string& predecessor_id =
+          get_job(get_register(original.get_records().at(run_id))).predecessor_run_id();
+      if (!get_register(members.get_records().at(predecessor_id)).summary().is_deleted()) continue;
+      ++restored_link_count;
+      EXPECT_EQ(get_job(get_register(repetition.get_result().get_records().at(run_id)))
+                    .predecessor_run_id(),
+                predecessor_id);
+    }
+  }
+  EXPECT_GT(restored_link_count, kSeedCount / 100);
 }
 
 }  // namespace

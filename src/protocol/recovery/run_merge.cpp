@@ -5,6 +5,7 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 #include <tuple>
 
@@ -21,11 +22,8 @@ namespace {
 
 using Views = std::vector<const ClusterView*>;  // In order of rank.
 
-// Omits the IDs that an earlier recovery may have replaced. 0 for a provisional definition.
-uint64_t compute_job_hash(pb::RunDefinition definition) {
-  definition.mutable_job()->clear_data_set_ids();
-  definition.mutable_job()->clear_predecessor_run_id();
-  return compute_definition_hash(definition);
+SourceDefinition get_definition(const ClusterView& view) {
+  return {view.cluster->rank, &view.value.definition()};
 }
 
 // Infinite for a run that never expires.
@@ -65,7 +63,14 @@ Views list_deletions(const std::vector<ClusterView>& views) {
 }
 
 bool is_deleted_by(const ClusterView& view, const ClusterView& deletion) {
-  if (&view == &deletion || is_token(view)) return true;
+  if (&view == &deletion) return true;
+  if (is_token(view)) {
+    // Only the revocation of another secret by a later cluster leaves the token valid.
+    const uint64_t revoked_import_id = deletion.tombstone->deleted_import_id();
+    return revoked_import_id == 0 || deletion.cluster->rank < view.cluster->rank ||
+           revoked_import_id ==
+               compute_import_id(view.value.definition().data_set().access_token());
+  }
   // The deletion may be an expiry that the other cluster's `update` has postponed.
   const pb::Job& job = view.value.definition().job();
   const pb::RunSummary& summary = view.value.summary();
@@ -77,35 +82,61 @@ bool is_deleted_by(const ClusterView& view, const ClusterView& deletion) {
 }
 
 // The first cluster decides which job the ID means. Another may have started or completed that job.
-const ClusterView& choose_view(const Views& kept_views) {
-  const pb::Register& first = kept_views.front()->value;
+const ClusterView& choose_view(const Views& kept_views, const EvidenceById& all_evidence) {
+  const ClusterView& first = *kept_views.front();
   const auto get_progress = [&](const ClusterView* view) {
     const pb::Register& value = view->value;
-    return std::tuple(is_same_record(first.definition(), value.definition()),
-                      !is_provisional(value.definition()),
-                      !has_outcome(first) && value.summary().state() == pb::RUN_STATE_COMPLETE);
+    return std::tuple(
+        is_same_record(get_definition(first), get_definition(*view), all_evidence),
+        !is_provisional(value.definition()),
+        !has_outcome(first.value) && value.summary().state() == pb::RUN_STATE_COMPLETE);
   };
   return **std::ranges::max_element(kept_views, {}, get_progress);
 }
 
-void merge_slices(const RunEvidence& evidence, const Views& kept_views, RecoveredRun& run) {
+// A minority may have saved slices beyond this count, which no client has seen.
+std::optional<int> find_final_saved_count(const ClusterView& view) {
+  for (const pb::RunSummary* summary : {&view.value.summary(), &view.published}) {
+    if (summary->has_final_saved_count() && summary->state() != pb::RUN_STATE_RUNNING)
+      return summary->final_saved_count();
+  }
+  return std::nullopt;
+}
+
+int count_saved_slices(const RecoveredRun& run) {
+  int saved_count = 0;
+  for (const pb::SavedSlice& slice : run.slices)
+    saved_count += slice.certificate().slice_index() == saved_count;
+  return saved_count;
+}
+
+// Returns how many of the slices any cluster may have reported to its clients.
+int merge_slices(const RunEvidence& evidence, const std::vector<ClusterView>& views,
+                 const Views& kept_views, const EvidenceById& all_evidence, RecoveredRun& run) {
   const pb::RunDefinition& definition = run.value.definition();
   std::map<int, const pb::SavedSlice*> slices_by_index;
-  for (const auto& [rank, cluster_evidence] : evidence) {
-    const bool is_kept =
-        std::ranges::count(kept_views, cluster_evidence.cluster, &ClusterView::cluster) > 0;
-    for (const auto* record : cluster_evidence.records) {
+  int reported_count = 0;
+  for (const ClusterView& view : views) {
+    const int rank = view.cluster->rank;
+    const bool is_kept = std::ranges::count(kept_views, &view) > 0;
+    const int max_count = find_final_saved_count(view).value_or(INT_MAX);
+    for (const auto* record : evidence.at(rank).records) {
       const pb::Register& decided = record->stored().decided();
       if (!is_created(decided.summary())) continue;
-      const bool is_same = is_same_record(decided.definition(), definition);
+      const bool is_same = is_same_record({rank, &decided.definition()},
+                                          {run.source_rank, &definition}, all_evidence);
       run.has_other_job |= is_kept && !is_same;
       if (!is_same || is_provisional(definition)) continue;
       // The certificates are a function of the job, so any disk's will do.
-      for (const pb::SavedSlice& slice : record->slices())
-        slices_by_index.emplace(slice.certificate().slice_index(), &slice);
+      for (const pb::SavedSlice& slice : record->slices()) {
+        const int slice_index = slice.certificate().slice_index();
+        slices_by_index.emplace(slice_index, &slice);
+        reported_count = std::max(reported_count, std::min(slice_index + 1, max_count));
+      }
     }
   }
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
+  return std::min(reported_count, count_saved_slices(run));
 }
 
 void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, RecoveredRun& run) {
@@ -158,15 +189,23 @@ void merge_data_set(const pb::DataSet& other, pb::DataSet& data_set) {
 }
 
 void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView>& views,
-                      const Views& kept_views, int64_t wall_time_ms, RecoveredRun& run) {
-  const ClusterView& chosen = choose_view(kept_views);
+                      const Views& kept_views, const EvidenceById& all_evidence,
+                      int64_t wall_time_ms, RecoveredRun& run) {
+  const ClusterView& definition_view = choose_view(kept_views, all_evidence);
+  // Another cluster's start of a run changes only its definition, not the first cluster's outcome.
+  const ClusterView& first = *kept_views.front();
+  const bool has_completed = !has_outcome(first.value) &&
+                             definition_view.value.summary().state() == pb::RUN_STATE_COMPLETE;
+  const ClusterView& chosen =
+      has_completed || first.value.summary().is_data_set() ? definition_view : first;
   run.value = chosen.value;
-  run.source_rank = chosen.cluster->rank;
+  *run.value.mutable_definition() = definition_view.value.definition();
+  run.source_rank = definition_view.cluster->rank;
   pb::RunSummary& summary = *run.value.mutable_summary();
   summary.clear_is_deleted();
   summary.clear_deleted_submitted_at_ms();
   summary.clear_deleted_import_id();
-  merge_slices(evidence, kept_views, run);
+  const int reported_count = merge_slices(evidence, views, kept_views, all_evidence, run);
 
   Views same_views;
   pb::RunState published_state =
@@ -174,7 +213,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
   for (const ClusterView& view : views) {
     if (&view == &chosen || view.tombstone) continue;
     if (view.value.has_definition()) {
-      if (is_same_record(view.value.definition(), chosen.value.definition()))
+      if (is_same_record(get_definition(view), get_definition(definition_view), all_evidence))
         same_views.push_back(&view);
     } else if (may_be_same_submission(view.value, chosen.value)) {
       same_views.push_back(&view);
@@ -182,6 +221,12 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
     }
   }
   merge_outcome(published_state, wall_time_ms, run);
+  if (summary.state() == pb::RUN_STATE_RUNNING || summary.state() == pb::RUN_STATE_COMPLETE) {
+    summary.clear_final_saved_count();
+  } else if (const std::optional<int> final_count = find_final_saved_count(chosen)) {
+    summary.set_final_saved_count(std::max(*final_count, reported_count));
+    run.value.clear_awaits_final_saved_count();
+  }
   for (const ClusterView* view : same_views) {
     if (summary.is_data_set()) {
       merge_data_set(view->value.definition().data_set(),
@@ -225,7 +270,8 @@ RunEvidence elect_records(const RunEvidence& evidence,
   return result;
 }
 
-RecoveredRun merge_clusters(const RunEvidence& evidence, int64_t wall_time_ms) {
+RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all_evidence,
+                            int64_t wall_time_ms) {
   std::vector<ClusterView> views;
   uint64_t version = 0;
   for (const auto& [rank, cluster_evidence] : evidence) {
@@ -244,7 +290,7 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, int64_t wall_time_ms) {
 
   RecoveredRun run;
   if (!kept_views.empty()) {
-    merge_kept_views(evidence, views, kept_views, wall_time_ms, run);
+    merge_kept_views(evidence, views, kept_views, all_evidence, wall_time_ms, run);
   } else if (!deletions.empty()) {
     *run.value.mutable_summary() = *deletions.front()->tombstone;
     run.source_rank = deletions.front()->cluster->rank;
@@ -266,35 +312,16 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, int64_t wall_time_ms) {
 
 }  // namespace
 
-bool is_same_record(const pb::RunDefinition& first, const pb::RunDefinition& second) {
-  if (first.has_data_set() || second.has_data_set()) {
-    const pb::DataSet& data_set = first.data_set();
-    const pb::DataSet& other = second.data_set();
-    return data_set.access_token().secret_digest() == other.access_token().secret_digest() &&
-           (!data_set.has_content() || !other.has_content() ||
-            data_set.content().SerializeAsString() == other.content().SerializeAsString());
-  }
-  if (!is_provisional(first) && !is_provisional(second))
-    return compute_job_hash(first) == compute_job_hash(second);
-  return first.submitted_at_ms() == second.submitted_at_ms() ||
-         first.job().SerializeAsString() == second.job().SerializeAsString();
-}
-
-RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms) {
+RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms,
+                       const EvidenceById& all_evidence) {
   std::deque<pb::DirectoryInventory::Record> elected_records;
   const RunEvidence evidence = elect_records(given_evidence, elected_records);
-  RecoveredRun run = merge_clusters(evidence, wall_time_ms);
+  RecoveredRun run = merge_clusters(evidence, all_evidence, wall_time_ms);
   pb::RunSummary& summary = *run.value.mutable_summary();
   // A reopened run, or a repeated delivery, needs states again, which the repair then recomputes.
-  int saved_count = 0;
-  for (const pb::SavedSlice& slice : run.slices)
-    saved_count += slice.certificate().slice_index() == saved_count;
-  // Another cluster may have reported the later slices to its clients.
-  if (summary.state() == pb::RUN_STATE_RUNNING || summary.state() == pb::RUN_STATE_COMPLETE) {
-    summary.clear_final_saved_count();
-  } else if (summary.has_final_saved_count() && evidence.size() > 1) {
-    summary.set_final_saved_count(std::max(summary.final_saved_count(), saved_count));
-  }
+  int saved_count = count_saved_slices(run);
+  if (summary.has_final_saved_count())
+    saved_count = std::min(saved_count, summary.final_saved_count());
   summary.set_thinned_slice_count(std::min(
       summary.thinned_slice_count(), get_max_thinned_slice_count(run.value, saved_count, INT_MAX)));
   for (pb::SavedSlice& slice : run.slices) mark_released_states(run.value, slice);

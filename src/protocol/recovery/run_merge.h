@@ -7,11 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/recovery/cluster_view.h"
+#include "protocol/recovery/record_identity.h"
 
 namespace parareal {
-
-using RunEvidence = std::map<int, ClusterEvidence>;  // By the rank of the cluster.
 
 // A source cluster's register of an ID that was not chosen.
 struct OtherVersion {
@@ -22,7 +20,7 @@ struct OtherVersion {
 
 struct RecoveredRun {
   pb::Register value;   // Without a definition if the run is deleted, or its record is lost.
-  int source_rank = 0;  // Of the cluster that `value` comes from.
+  int source_rank = 0;  // Of the cluster that the definition comes from.
   std::vector<pb::SavedSlice> slices = {};  // In ascending order, possibly with gaps.
   std::vector<OtherVersion> other_versions = {};
   // It had ended, but its failure or some certificates are lost, so it runs again.
@@ -41,9 +39,7 @@ using RecoveredRuns = std::map<std::string, RecoveredRun>;  // By ID.
 
 // The result has a higher version than any on the disks, and still has the former holders and
 // copies. `wall_time_ms` becomes the end time of a run that has lost its own.
-RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms);
-
-// Whether both are versions of one run, data set or token, or have equal jobs or contents.
-bool is_same_record(const pb::RunDefinition& first, const pb::RunDefinition& second);
+RecoveredRun merge_run(const RunEvidence& evidence, int64_t wall_time_ms,
+                       const EvidenceById& all_evidence = {});
 
 }  // namespace parareal

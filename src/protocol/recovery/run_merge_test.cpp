@@ -74,6 +74,21 @@ TEST_F(RunMergeTest, OnlyAnotherClusterRaisesTheFinalSavedCount) {
   EXPECT_EQ(merge_evidence().value.summary().final_saved_count(), 1);
 }
 
+TEST_F(RunMergeTest, SlicesBeyondEveryFinalSavedCountStayUnsaved) {
+  pb::Register cancelled = make_register(3, pb::RUN_STATE_CANCELLED);
+  cancelled.mutable_summary()->set_final_saved_count(0);
+  add_record(cancelled, {0, 1}, /*is_recovered=*/true);
+  cancelled.mutable_summary()->set_final_saved_count(1);
+  add_record(cancelled, {0, 1});
+  EXPECT_EQ(merge_evidence().value.summary().final_saved_count(), 1);
+}
+
+TEST_F(RunMergeTest, FinalSavedCountInACatalogIsKept) {
+  add_record(make_register(1), {0, 1});
+  add_summary(make_register(3, pb::RUN_STATE_CANCELLED)).set_final_saved_count(1);
+  EXPECT_EQ(merge_evidence().value.summary().final_saved_count(), 1);
+}
+
 TEST_F(RunMergeTest, AcceptedCreationIsKept) {
   add_vote(make_register(1), 1);
   EXPECT_TRUE(merge_evidence().value.has_definition());

@@ -1,0 +1,31 @@
+// Decides whether two source clusters mean the same run, data set or token by one ID.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/recovery/cluster_view.h"
+
+namespace parareal {
+
+using RunEvidence = std::map<int, ClusterEvidence>;  // By the rank of the cluster.
+using EvidenceById = std::map<std::string, RunEvidence>;
+
+struct SourceDefinition {
+  int source_rank;
+  const pb::RunDefinition* definition;
+};
+
+// Whether both are versions of one run, data set or token, or have equal jobs or contents. A queued
+// continuation names its initial state only by its predecessor's ID, which `all_evidence` resolves.
+bool is_same_record(const SourceDefinition& first, const SourceDefinition& second,
+                    const EvidenceById& all_evidence);
+
+// The part of is_same_record for data sets and tokens.
+bool is_same_data_set(const pb::DataSet& first, const pb::DataSet& second);
+
+// Whether `run_id` has the same states in both clusters. False if that is unknown.
+bool has_same_states(std::string run_id, int first_rank, int second_rank,
+                     const EvidenceById& all_evidence);
+
+}  // namespace parareal
