@@ -1,0 +1,74 @@
+"""Fleets of one machine, and nodes with little disk space for states."""
+
+import time
+
+import pytest
+from support import faults
+from support.compute_nodes import start_compute_nodes
+from support.harness import poll_until, wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.run_records import restart_with_keys
+from support.scenarios import (
+    HEARTBEAT_OPTIONS,
+    TINY_JOB,
+    assert_promise,
+    has_exited,
+    known_issue,
+)
+
+PLUGIN_JOB = SLAB_JOB | {"model": {"source": "slab.so"}}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+
+
+@known_issue("hang-280", is_race=True)
+def test_refused_continuation_fails_before_its_only_machine_leaves(cluster, make_job, tmp_path):
+    """Otherwise the next machine begins the timeout of the refusal anew."""
+    create_body = """const PararealArray* state = config->get_input(config, "initial_state");
+  if (state && state->values[0] > 3) return 1;"""
+    compile_slab_plugin(tmp_path, create_body=create_body)
+    first_id = cluster.submit(make_job(**PLUGIN_JOB))
+    run_id = cluster.submit(make_job(**PLUGIN_JOB, continue_from=first_id))
+    (node,) = start_compute_nodes(cluster, 1, "--idle-timeout", 8)
+    cluster.wait_for_state(first_id, "complete")
+    has_left = has_exited(node.process, 25)
+    status = cluster.get_status(run_id)
+    assert status["state"] != "complete"
+    assert_promise(not has_left or status["state"] == "failed", status.get("stall_cause"))
+
+
+@known_issue("hang-281")
+def test_crashing_runs_do_not_block_the_queue_of_one_machine(cluster, make_job, tmp_path):
+    restart_with_keys(cluster, max_started_runs=1)
+    start_compute_nodes(cluster, 1, slot_count=4)
+    compile_slab_plugin(tmp_path, "abort();")
+    crashing_ids = [cluster.submit(make_job(**PLUGIN_JOB)) for _ in range(3)]
+    run_id = cluster.submit(make_job(**TINY_JOB))
+
+    def has_crashed():
+        status = cluster.get_status(crashing_ids[0])
+        return status.get("stall_cause") or status.get("error")
+
+    wait_until(has_crashed)
+    has_started = poll_until(lambda: cluster.get_status(run_id)["state"] != "queued", 15)
+    assert_promise(has_started, has_crashed())
+
+
+@known_issue("hang-283", is_race=True)
+def test_iterating_run_that_fits_no_cache_does_not_stop_another(cluster, tmp_path):
+    """Each cache has space for 7 states of 4 MiB."""
+    for index in range(2):
+        cache_directory = faults.mount_tmpfs(cluster, tmp_path / f"cache-{index}", "size=158m")
+        cluster.start_compute_node(
+            f"compute-{index}", solve_slots=2, data_directory=str(cache_directory), disk_share=1
+        )
+    cost = {"mode": "sleep", "step_cost_us": 30_000}
+    job = TINY_JOB | {"cost": cost, "model": {"grid": [128, 128, 32]}}
+    cluster.submit_by_http(job | {"steps": 240, "slices": 6, "tolerance": 1e-2})
+    time.sleep(12)
+    run_id = cluster.submit_by_http(job | {"steps": 80, "slices": 8})
+    is_complete = poll_until(lambda: cluster.get_status(run_id)["state"] == "complete", 22)
+    assert_promise(is_complete, cluster.get_status(run_id).get("stall_cause"))
