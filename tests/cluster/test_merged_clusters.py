@@ -11,8 +11,6 @@ from support.scenarios import (
     HEARTBEAT_OPTIONS,
     SLEEPING_JOB,
     TINY_JOB,
-    assert_promise,
-    known_issue,
 )
 from support.stores import PACED_JOB
 
@@ -63,7 +61,7 @@ class RestorableCluster:
     def assert_chain_is_fetched(self, run_id):
         options = ["--chain", "--output", self.directory / "chain.nc"]
         process = self.cluster.run("fetch", run_id, *options, exit_code=None)
-        assert_promise(process.returncode == 0, process.stderr)
+        assert process.returncode == 0, process.stderr
 
 
 @pytest.fixture
@@ -76,7 +74,6 @@ def operator(cluster, tmp_path):
     return RestorableCluster(cluster, tmp_path)
 
 
-@known_issue("loss-240")
 def test_merge_keeps_the_cancellation_of_a_queued_continuation(cluster, operator):
     first_id = operator.submit_held_job("first")
     run_id = operator.submit_job("second", **SLEEPING_JOB, continue_from=first_id)
@@ -87,10 +84,9 @@ def test_merge_keeps_the_cancellation_of_a_queued_continuation(cluster, operator
     assert cluster.read_json("cancel", run_id)["state"] == "cancelled"
     operator.merge_original()
     state = cluster.read_json("status", run_id)["state"]
-    assert_promise(state == "cancelled", state)
+    assert state == "cancelled", state
 
 
-@known_issue("promise-241")
 def test_merge_keeps_a_chain_of_equal_jobs(cluster, operator):
     def submit_first_runs():
         first_id = operator.submit_held_job("first")
@@ -109,7 +105,6 @@ def test_merge_keeps_a_chain_of_equal_jobs(cluster, operator):
     operator.assert_chain_is_fetched(last_id)
 
 
-@known_issue("promise-243")
 def test_merge_keeps_the_token_of_the_restored_cluster(cluster, operator, tmp_path):
     operator.create_backup()
     cluster.run("token", "issue", "analyst")
@@ -120,10 +115,9 @@ def test_merge_keeps_the_token_of_the_restored_cluster(cluster, operator, tmp_pa
     config = {"api_urls": [cluster.nodes[0]["api_url"]], "token_file": "token"}
     (tmp_path / "analyst.toml").write_text(format_toml(config))
     process = Client(tmp_path / "analyst.toml").run("list", exit_code=None)
-    assert_promise(process.returncode == 0, process.stderr)
+    assert process.returncode == 0, process.stderr
 
 
-@known_issue("promise-244")
 def test_chain_of_a_single_member_of_an_inner_slice_is_fetched(cluster, operator, make_job):
     first_id = cluster.complete_run(make_job(**TINY_JOB))
     keys = {
@@ -135,7 +129,6 @@ def test_chain_of_a_single_member_of_an_inner_slice_is_fetched(cluster, operator
     operator.assert_chain_is_fetched(run_id)
 
 
-@known_issue("wrong-246")
 def test_merged_queued_chain_does_not_continue_another_job(cluster, operator):
     def submit_first_runs(diffusivity_m2_s):
         model = TINY_JOB["model"] | {"horizontal_diffusivity_m2_s": diffusivity_m2_s}
@@ -151,10 +144,9 @@ def test_merged_queued_chain_does_not_continue_another_job(cluster, operator):
     operator.merge_original()
     cluster.run("release", first_id)
     state = cluster.wait_for_state(last_id, *FINAL_STATES)["state"]
-    assert_promise(state != "complete", "the original's run continued the restored cluster's job")
+    assert state != "complete", "the original's run continued the restored cluster's job"
 
 
-@known_issue("promise-247")
 def test_repeated_merge_returns_the_predecessor_to_its_chain(cluster, operator):
     operator.create_backup()
     first_id = operator.submit_job("first")
@@ -169,7 +161,6 @@ def test_repeated_merge_returns_the_predecessor_to_its_chain(cluster, operator):
     operator.assert_chain_is_fetched(run_id)
 
 
-@known_issue("wrong-248", is_race=True)
 def test_recovery_counts_only_the_slices_of_a_cancellation(start_cluster, make_job):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.install_link_proxies(cluster)
@@ -182,4 +173,4 @@ def test_recovery_counts_only_the_slices_of_a_cancellation(start_cluster, make_j
     cluster.wait_for_state(run_id, "cancelled", node_index=3)
     cluster.stop_nodes()
     saved_count = cluster.recover("--dry-run")["runs"][0]["saved_count"]
-    assert_promise(saved_count <= final_count, (saved_count, final_count))
+    assert saved_count <= final_count, (saved_count, final_count)
