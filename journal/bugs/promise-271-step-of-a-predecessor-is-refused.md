@@ -6,6 +6,6 @@
 
 **Cause.** wrong-161's fix expects the handle's `run_id` in the file, which here has the predecessor's.
 
-**Fix.** That comparison is omitted for a chain's step. The path's lock still separates threads; another process that replaces the file in that moment is not noticed.
+**Fix.** The file may have the ID of any run of the chain. Omitting the comparison was tried first, and caused [wrong-300](wrong-300-chain-step-of-another-run.md).
 
 **Test.** `test_step_of_a_chain_may_be_a_predecessors`.

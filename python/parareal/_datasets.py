@@ -46,14 +46,14 @@ def _open_same_file(path: Path, identity: tuple[int, int], mode: str) -> netCDF4
     return file
 
 
-def _open_result(path: Path, id_name: str, expected_id: str) -> xarray.Dataset:
+def _open_result(path: Path, id_name: str, expected_ids: list[str]) -> xarray.Dataset:
     # xarray opens a closed file again by its path whenever a value is read.
     manager = xarray.backends.CachingFileManager(
         _open_same_file, path, _get_file_identity(path), mode="r", lock=NETCDF_LOCK
     )
     file = manager.acquire()  # type: ignore[no-untyped-call]
     # Another process may have replaced the download already.
-    if not getattr(file, id_name, "").startswith(expected_id.lower()):
+    if not getattr(file, id_name, "").startswith(tuple(map(str.lower, expected_ids))):
         manager.close()  # type: ignore[no-untyped-call]
         raise _make_replacement_error(path)
     store = xarray.backends.NetCDF4DataStore(  # type: ignore[no-untyped-call]
@@ -67,12 +67,12 @@ def _open_result(path: Path, id_name: str, expected_id: str) -> xarray.Dataset:
 
 
 def open_dataset(
-    path: str | os.PathLike[str], fetch: Callable[[], Path], id_name: str, expected_id: str
+    path: str | os.PathLike[str], fetch: Callable[[], Path], id_name: str, expected_ids: list[str]
 ) -> xarray.Dataset:
-    """Opens the file that `fetch` writes to `path`, whose attribute `id_name` has `expected_id`."""
+    """Opens the file that `fetch` writes to `path`, if its `id_name` is in `expected_ids`."""
     with NETCDF_LOCK:
         path_lock = _PATH_LOCKS.setdefault(Path(path).resolve(), threading.Lock())
     with path_lock:
         output_path = fetch()
         with NETCDF_LOCK:
-            return _open_result(output_path, id_name, expected_id)
+            return _open_result(output_path, id_name, expected_ids)

@@ -170,7 +170,7 @@ class Ensemble(list[Run]):
         from parareal import _datasets  # Its imports are optional, and checked before the download.
 
         return _datasets.open_dataset(
-            path, lambda: self.fetch_netcdf(path, **options), "ensemble_id", self.ensemble_id
+            path, lambda: self.fetch_netcdf(path, **options), "ensemble_id", [self.ensemble_id]
         )
 
     def _get_run(self, run_id: str) -> Run:

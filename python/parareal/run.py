@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import json
 import math
@@ -340,7 +341,7 @@ class Run:
             ),
             "run_id",
             # A chain's step may belong to any of its runs.
-            "" if step is not None and (chain or chain_from) else self.run_id,
+            self._list_chain_ids() if step is not None and (chain or chain_from) else [self.run_id],
         )
 
     def update(
@@ -422,6 +423,17 @@ class Run:
             if str(error).endswith("was deleted"):
                 return None
             raise
+
+    def _list_chain_ids(self) -> list[str]:
+        """This run and its predecessors, up to one that is deleted."""
+        run_ids = [self.run_id]
+        with contextlib.suppress(RefusedError):
+            while True:
+                status = self._transport.request_json("GET", f"/v1/runs/{run_ids[-1]}")
+                if status.get("predecessor_run_id", run_ids[0]) in run_ids:
+                    break
+                run_ids.append(status["predecessor_run_id"])
+        return run_ids
 
     def _keeps_state(self, accepted_slice: AcceptedSlice) -> bool:
         end_index = accepted_slice.slice_index + 1

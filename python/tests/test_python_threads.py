@@ -37,6 +37,8 @@ def test_download_that_is_replaced_before_it_is_opened_is_refused(
     )
     with pytest.raises(parareal.PararealError, match="was replaced"):
         runs[0].open_dataset(tmp_path / "result.nc")
+    with pytest.raises(parareal.PararealError, match="was replaced"):
+        runs[0].open_dataset(tmp_path / "result.nc", chain=True, step=20)
 
 
 def test_threads_with_one_path_get_their_own_run(runs: list[parareal.Run], tmp_path: Path) -> None:

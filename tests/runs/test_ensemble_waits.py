@@ -29,3 +29,15 @@ def test_wait_succeeds_after_the_deletion_of_a_first_retry(cluster, make_job):
     process = cluster.run("wait", "--ensemble", "retried", exit_code=None)
     assert cluster.send_request(0, "GET", "/v1/ensembles/retried").body["state"] == "complete"
     assert process.returncode == 0, process.stderr
+
+
+def test_wait_succeeds_after_two_retries_of_one_run(cluster, make_job):
+    job_path = make_job(name="twice", cost={"mode": "sleep", "step_cost_us": 200_000})
+    run_id = cluster.run("submit", job_path).stdout.split()[0]
+    cluster.run("cancel", run_id)
+    assert (
+        cluster.read_json("cancel", cluster.read_json("retry", run_id)["run_id"])["state"]
+        == "cancelled"
+    )
+    cluster.run("retry", run_id, "--request-id", f"second-{run_id}")
+    cluster.run("wait", "--ensemble", "twice")

@@ -151,19 +151,18 @@ Result<std::vector<std::string>> RunSelector::select_run_ids(ClusterClient& clie
   }
   std::set<std::string> retried_ids;
   // A retry between two others may have been deleted.
-  std::map<json, int> max_retry_counts;  // By member.
+  std::map<json, const json*> latest_runs;  // By member. Of equal counts, the later submission.
   for (const json& run : *runs) {
     if (!omits_retried_runs) break;
     retried_ids.insert(run.value("retried_run_id", ""));
     if (!run.contains("ensemble")) continue;
-    int& count = max_retry_counts[get_member_key(run)];
-    count = std::max(count, run.value("retry_count", 0));
+    const json*& latest = latest_runs[get_member_key(run)];
+    if (!latest || run.value("retry_count", 0) >= latest->value("retry_count", 0)) latest = &run;
   }
   std::vector<std::string> run_ids;
   for (const json& run : *runs) {
-    const bool has_later_retry =
-        run.contains("ensemble") &&
-        run.value("retry_count", 0) < max_retry_counts[get_member_key(run)];
+    const bool has_later_retry = omits_retried_runs && run.contains("ensemble") &&
+                                 latest_runs.at(get_member_key(run)) != &run;
     if (!has_later_retry && !retried_ids.contains(run.at("run_id")))
       run_ids.push_back(run.at("run_id"));
   }
