@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <cctype>
 #include <cstdio>
 
+#include "restart/binary_file.h"
 #include "restart/hang_detector.h"
 #include "restart/launch_logs.h"
 #include "restart/output_kinds.h"
@@ -51,20 +53,30 @@ Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launc
                     read, pattern);
 }
 
-// Every rule that matches applies.
+Result<bool> is_text_file(const LaunchFile& file) {
+  constexpr size_t kSampleSizeBytes = 4096;
+  const Result<std::string> bytes = restart::read_file_range(file, 0, kSampleSizeBytes);
+  RETURN_IF_ERROR(bytes);
+  return !bytes->empty() && std::ranges::all_of(*bytes, [](unsigned char byte) {
+    return std::isprint(byte) || std::isspace(byte);
+  });
+}
+
+// Every rule that matches applies, and the first `type`. A text file has that of its first rule.
 Result<LaunchFile> describe_state_file(const pb::CommandModel& model, const Launch& launch,
                                        const StateFile& state_file) {
   LaunchFile file{.name = state_file.name, .path = state_file.path};
   file.is_carried = state_file.is_carried;
+  if (file.is_carried) return file;  // The launch that wrote it has checked it, for another step.
+  const std::vector<std::string>& patterns = launch.get_plan().state_patterns;
+  const std::optional<int> first_index = find_matching_pattern(patterns, file.name);
   for (int index = 0; index < model.state_size(); ++index) {
-    if (!find_matching_pattern({launch.get_plan().state_patterns[index]}, file.name)) continue;
+    if (!find_matching_pattern({patterns[index]}, file.name)) continue;
     const pb::CommandModel::StateRule& rule = model.state(index);
-    if (file.type.empty()) file.type = rule.type();
-    if (!rule.type().empty() && rule.type() != file.type) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} matches rules of model.state with type={:?} and type={:?}; expected "
-                        "one type",
-                        file.name, file.type, rule.type());
+    if (file.type.empty() && !rule.type().empty()) {
+      const Result<bool> is_exempt = index == first_index ? false : is_text_file(file);
+      RETURN_IF_ERROR(is_exempt);
+      if (!*is_exempt) file.type = rule.type();
     }
     const Result<ExpectedValues> values = render_expected_values(rule, launch.get_variables());
     RETURN_IF_ERROR(values);
@@ -109,6 +121,7 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
   for (int index = 0; index < model.state_size(); ++index)
     RETURN_IF_ERROR(check_state_rule(model, launch, index));
   LaunchFiles files;
+  files.dropped_names = launch.list_dropped_names();
   for (const StateFile& state_file : launch.list_state_files()) {
     const Result<LaunchFile> file = describe_state_file(model, launch, state_file);
     RETURN_IF_ERROR(file);

@@ -10,8 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kCommandModelVersion = "command";
-
 // The links of the work directory resolve only where the command runs.
 Result<void> check_program(const ModelImage& image, const Launch& launch) {
   const fs::path program = launch.get_plan().arguments.front();
@@ -45,7 +43,7 @@ Result<void> check_variables(const pb::CommandModel& model, const Launch& launch
 pb::StateDescription describe_command_state(const pb::CommandModel& model) {
   pb::StateDescription description;
   // Only the model knows its grid. This value differs from that of every array.
-  description.set_grid_digest(kCommandModelVersion);
+  description.set_grid_digest("command");
   pb::OutputClock& clock = *description.mutable_clock();
   clock.set_step_duration_s(model.dt_s());
   clock.set_has_exact_midpoints(true);
@@ -72,7 +70,7 @@ Result<CompletedProblem> complete_command_problem(const ModelImage& image, pb::P
   RETURN_IF_ERROR(Launch::create(image, problem, get_step_range(problem, problem.slice_count() - 1),
                                  /*start_state=*/nullptr));
 
-  problem.mutable_model()->set_version(kCommandModelVersion);
+  if (problem.model().version().empty()) problem.mutable_model()->set_version(kCommandModelVersion);
   problem.set_state_size_bytes(kEmptyArchiveSizeBytes);
   pb::SchemeParameters& scheme = *problem.mutable_scheme();
   scheme.set_version(kSchemeVersion);

@@ -98,6 +98,10 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
       [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
     const StepRange launch_steps{request.start_step, request.end_step - request.start_step};
     archives.check_step_count += launch_steps.step_count;
+    if (observe_launch_) {
+      observe_launch_(find_slice_index(problem_, request.end_step - 1) -
+                      find_slice_index(problem_, request.start_step) + 1);
+    }
     const Result<BlobFile> state =
         request.previous ? archive_files(request.previous->state, scratch_directory / "state")
                          : BlobFile();

@@ -44,6 +44,11 @@ class CommandSolver {
         problem_(std::move(problem)),
         check_interrupt_(std::move(check_interrupt)) {}
 
+  // `observe_launch` is called before each launch, with the number of slices that it overlaps.
+  void set_launch_observer(std::function<void(int slice_count)> observe_launch) {
+    observe_launch_ = std::move(observe_launch);
+  }
+
   // Runs one launch, and writes its archives to the two paths. A failure of the model gives
   // kModelFailure. It may be a fault of this host, and so is not the slice's value. Thread-safe.
   // `steps` begin a slice. The split check's refusal is kInvalidArgument.
@@ -67,6 +72,7 @@ class CommandSolver {
   const ModelImage image_;
   const pb::Problem problem_;
   const InterruptCheck check_interrupt_;
+  std::function<void(int slice_count)> observe_launch_;
 };
 
 }  // namespace parareal

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
 #include <regex>
 
 #include "host/scratch_directory.h"
+#include "restart/output_kinds.h"
 
 namespace parareal {
 namespace {
@@ -31,12 +34,32 @@ bool has_later_version(const std::string& name, StepRange steps,
   return false;
 }
 
+// A name with fewer digits, such as tracer_02, more often has an index than a time.
+bool may_contain_time(const std::string& name) {
+  return std::ranges::count_if(name, [](unsigned char byte) { return std::isdigit(byte); }) > 2;
+}
+
+// The masked names of files that are named after a time: a launch that started with `start_names`
+// has written `written_names`, among them a new one with that mask, and has rewritten none.
+std::set<std::string> list_superseded_masks(const std::set<std::string>& written_names,
+                                            const std::set<std::string>& start_names) {
+  std::set<std::string> masks;
+  for (const std::string& name : written_names) {
+    if (may_contain_time(name)) masks.insert(restart::mask_numbers(name));
+  }
+  for (const std::string& name : written_names) {
+    if (start_names.contains(name)) masks.erase(restart::mask_numbers(name));
+  }
+  return masks;
+}
+
 }  // namespace
 
 Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps)
     : image_(image),
       model_(problem.model().command()),
       steps_(steps),
+      keeps_unwritten_files_(problem.model().version() != kFirstCommandModelVersion),
       variables_(problem, steps),
       state_variables_(TemplateVariables::create_for_state(
           problem, steps.first_step_index + steps.step_count)) {}
@@ -120,17 +143,25 @@ Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& change
   }
   created_names = replaced_names;
   for (const std::string& name : staged_files_.state_names) created_names.erase(name);
+  const std::set<std::string> superseded_masks = list_superseded_masks(
+      replaced_names, {staged_files_.state_names.begin(), staged_files_.state_names.end()});
   for (const std::string& read_name : staged_files_.state_names) {
     const std::optional<std::string> name = end_state_names_.find_written_name(read_name);
     if (!name || replaced_names.contains(read_name) || written_names.contains(read_name) ||
         has_later_version(read_name, steps_, created_names)) {
       continue;
     }
-    if (changes.erase(read_name) > 0) {
+    // Dropping such a file would return it to its initial version.
+    std::error_code error;
+    const bool has_initial_version = exists(image_.model_directory / read_name, error);
+    if (!has_initial_version &&
+        (!keeps_unwritten_files_ || superseded_masks.contains(restart::mask_numbers(read_name)))) {
+      if (changes.contains(read_name)) dropped_names_.push_back(*name);
+    } else if (changes.erase(read_name) > 0) {
       state_files_.push_back({{*name, get_work_directory() / read_name},
                               /*is_modified=*/false,
                               /*is_carried=*/true});
-    } else if (std::error_code error; exists(image_.model_directory / read_name, error)) {
+    } else if (has_initial_version) {
       return make_error(ErrorCode::kModelFailure,
                         "the command removed the restart file {}, so the next launch would read "
                         "that of model.directory; expected the command to keep or rewrite it",

@@ -10,6 +10,11 @@
 
 namespace parareal {
 
+// The model versions of a problem. The states of the first, which release 0.5.0 has stored, lack
+// the files that their launch has not written.
+inline constexpr const char* kFirstCommandModelVersion = "command";
+inline constexpr const char* kCommandModelVersion = "command-2";
+
 struct StateFile : ArchiveSource {
   bool is_modified;  // As FileChange::kModified.
   bool is_carried;   // It is a file of the start state that the launch has not replaced.
@@ -35,6 +40,9 @@ class Launch {
   const std::vector<ArchiveSource>& list_output_files() const { return output_files_; }
   // The first has the command's standard output and error, and exists from the start of `run` on.
   const std::vector<ArchiveSource>& list_log_files() const { return log_files_; }
+  // The files of the start state that the launch has kept, but the state omits without proof that
+  // another file replaces them.
+  const std::vector<std::string>& list_dropped_names() const { return dropped_names_; }
 
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
@@ -56,6 +64,7 @@ class Launch {
   const ModelImage& image_;
   const pb::CommandModel& model_;
   const StepRange steps_;
+  const bool keeps_unwritten_files_;
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;
   LaunchPlan plan_;
@@ -63,6 +72,7 @@ class Launch {
   StagedFiles staged_files_;
   std::filesystem::path scratch_directory_;
   std::vector<StateFile> state_files_;
+  std::vector<std::string> dropped_names_;
   std::vector<ArchiveSource> output_files_;
   std::vector<ArchiveSource> log_files_;
 };

@@ -32,26 +32,35 @@ Result<void> append_pattern(const TemplateVariables& variables, std::string_view
   return {};
 }
 
-// A wildcard of `read` stands for the text that the only wildcard of `write` has matched.
+// Each wildcard of `read` stands for the text that the corresponding one of `write` has matched.
 Result<void> check_renaming(const std::string& write, const std::string& read) {
   const int64_t star_count = std::ranges::count(read, '*');
   const bool has_other_wildcard = (write + read).find_first_of("?[\\") != std::string::npos;
-  if (star_count == 0 ||
-      (star_count == 1 && std::ranges::count(write, '*') == 1 && !has_other_wildcard)) {
+  if (star_count == 0 || (star_count == std::ranges::count(write, '*') && !has_other_wildcard)) {
     return {};
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "model.state has write={:?} and read={:?}; expected no * in read, or one * and "
-                    "no other wildcard in each",
-                    write, read);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "model.state has write={:?} and read={:?}; expected no * in read, or equally many * and "
+      "no other wildcard in each",
+      write, read);
 }
 
-// `pattern` matches `name`. A * of `replacement` stands for what the only * of `pattern` matches.
-std::string substitute_match(const std::string& name, const std::string& pattern,
-                             std::string replacement) {
-  if (const size_t offset = replacement.find('*'); offset != std::string::npos)
-    replacement.replace(offset, 1, name, pattern.find('*'), name.size() + 1 - pattern.size());
-  return replacement;
+// `pattern` matches `name`. Each * of `replacement` stands for what the corresponding * of
+// `pattern` matches. All but the last match as little as possible.
+std::string substitute_match(std::string name, std::string pattern, std::string replacement) {
+  std::string result;
+  for (size_t offset = 0; (offset = replacement.find('*')) != std::string::npos;) {
+    const size_t prefix_size = pattern.find('*');
+    name.erase(0, prefix_size);
+    pattern.erase(0, prefix_size + 1);
+    size_t size = 0;
+    while (size < name.size() && fnmatch(pattern.c_str(), &name[size], FNM_PATHNAME) != 0) ++size;
+    result += replacement.substr(0, offset) + name.substr(0, size);
+    replacement.erase(0, offset + 1);
+    name.erase(0, size);
+  }
+  return result + replacement;
 }
 
 }  // namespace

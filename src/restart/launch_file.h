@@ -50,6 +50,9 @@ struct LaunchFile {
 struct LaunchFiles {
   std::vector<LaunchFile> state;
   std::vector<LaunchFile> outputs;
+  // Of files of the start state that the launch has neither rewritten nor removed, and `state`
+  // lacks.
+  std::vector<std::string> dropped_names{};
 };
 
 struct LaunchRequest {

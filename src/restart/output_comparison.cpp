@@ -130,6 +130,7 @@ class OutputComparison {
     RETURN_IF_ERROR(reference_.add_files(reference_files_, ignored_variables_));
     for (const LaunchFile& file : split_files_)
       copy_counts_by_kind_[file.kind].insert(split_.find_files(file.name).size());
+    find_repeated_coordinates();
     for (const LaunchFile& file : reference_files_) {
       const FieldList* fields = reference_.find_fields(file);
       const Difference difference =
@@ -153,7 +154,27 @@ class OutputComparison {
     const Field* actual;
     const Field* expected;
   };
+  using KindVariable = std::pair<std::string, std::string>;  // A kind and a variable's name.
   using FieldCheck = std::optional<Mismatch> (OutputComparison::*)(const Field&) const;
+
+  // A record coordinate at which the files of all names begin does not tell their times: it may
+  // count from each file's own date, number particles, or be unwritten.
+  void find_repeated_coordinates() {
+    std::map<KindVariable, std::set<std::string>> names;
+    std::map<KindVariable, std::set<double>> first_times;
+    for (const LaunchFile& file : split_files_) {
+      const FieldList* fields = split_.find_fields(file);
+      if (fields == nullptr) continue;
+      for (const Field* field : *fields) {
+        if (field->record_index != 0 || !field->time) continue;
+        names[{file.kind, field->variable_name}].insert(file.name);
+        first_times[{file.kind, field->variable_name}].insert(*field->time);
+      }
+    }
+    for (const auto& [key, times] : first_times) {
+      if (times.size() == 1 && names[key].size() > 1) variables_without_time_.insert(key);
+    }
+  }
 
   Difference check_fields(const LaunchFile& file, const FieldList& fields, FieldCheck check) const {
     std::vector<std::string> phrases;
@@ -210,6 +231,9 @@ class OutputComparison {
   // Whatever belongs to a time must equal what the single launch, or else an earlier one, has then.
   std::optional<Mismatch> find_contradiction(const Field& field) const {
     const bool has_reference_name = reference_.has_name(field.file->name);
+    const bool is_paired_by_name =
+        has_reference_name ||
+        variables_without_time_.contains({field.file->kind, field.variable_name});
     if (!field.time) {
       if (field.record_index || (has_reference_name && !is_named_after_start_step(*field.file)))
         return std::nullopt;
@@ -218,10 +242,10 @@ class OutputComparison {
     for (const Scope scope : {Scope::kName, Scope::kKind}) {
       const FieldList& references = reference_.find_counterparts(field, scope);
       if (!references.empty()) return find_mismatch(field, references);
-      if (has_reference_name) break;
+      if (is_paired_by_name) break;
     }
     FieldList earlier_fields =
-        split_.find_counterparts(field, has_reference_name ? Scope::kName : Scope::kKind);
+        split_.find_counterparts(field, is_paired_by_name ? Scope::kName : Scope::kKind);
     std::erase_if(earlier_fields, [&](const Field* other) {
       return other->file->start_step >= field.file->start_step;
     });
@@ -281,6 +305,7 @@ class OutputComparison {
   OutputSet split_;
   OutputSet reference_;
   std::set<std::string> concatenated_names_;
+  std::set<KindVariable> variables_without_time_;
   std::map<std::string, std::set<size_t>> copy_counts_by_kind_;  // Of the names of split files.
 };
 

@@ -71,6 +71,17 @@ TEST_F(OutputComparisonTest, ComparesTheRecordsOfATimeThatOneLaunchLacks) {
               HasSubstr("differs by up to 1 at time=3"));
 }
 
+TEST_F(OutputComparisonTest, PairsByNameIfEveryFileBeginsWithOneCoordinate) {
+  const auto write_snapshot = [&](int step, int64_t start_step, double value) {
+    return write_output(fmt::format("out.{}", step), start_step, SeriesContent{{0}, {value}});
+  };
+  const std::vector reference{write_snapshot(2, 0, 2), write_snapshot(6, 0, 6)};
+  std::vector split{write_snapshot(2, 0, 2), write_snapshot(3, 0, 3), write_snapshot(6, 3, 6)};
+  EXPECT_EQ(compare(split, reference), "");
+  split.push_back(write_snapshot(3, 3, 4));
+  EXPECT_THAT(compare(split, reference), HasSubstr("in out.3, variable 'temperature' differs"));
+}
+
 TEST_F(OutputComparisonTest, ComparesTheCopiesOfASnapshot) {
   std::vector reference{write_output("out.0", 0, "a"), write_output("out.6", 0, "c")};
   const auto write_split = [&](const char* first_copy, const char* second_copy) {

@@ -167,4 +167,9 @@ Result<void> check_output_kinds(std::span<const LaunchFile> outputs,
   return {};
 }
 
+std::string mask_numbers(const std::string& name) {
+  static const std::regex kDigits(R"(\d+)");
+  return std::regex_replace(name, kDigits, "#");
+}
+
 }  // namespace parareal::restart

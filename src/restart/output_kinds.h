@@ -33,4 +33,7 @@ Result<OutputKinds> list_output_kinds(std::span<const LaunchFile> outputs);
 Result<void> check_output_kinds(std::span<const LaunchFile> outputs,
                                 const OutputKinds& checked_kinds);
 
+// Returns `name` with "#" in place of each run of digits.
+std::string mask_numbers(const std::string& name);
+
 }  // namespace parareal::restart

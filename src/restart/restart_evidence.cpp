@@ -82,6 +82,9 @@ Result<void> RestartEvidence::load(const std::string& bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the task's restart_evidence is malformed");
   for (const Series& series : message.series()) series_[series.key()] = series;
   for (const SliceEnd& end : message.slice_ends()) slice_ends_[end.kind_key()] = end;
+  start_state_keys_.insert(message.start_state_keys().begin(), message.start_state_keys().end());
+  compared_state_keys_.insert(message.compared_state_keys().begin(),
+                              message.compared_state_keys().end());
   return {};
 }
 
@@ -100,11 +103,24 @@ Result<std::string> RestartEvidence::serialize() const {
     message.mutable_series()->rbegin()->set_key(key);
   }
   for (const auto& [key, end] : slice_ends_) *message.add_slice_ends() = end;
+  for (const uint64_t key : start_state_keys_) message.add_start_state_keys(key);
+  for (const uint64_t key : compared_state_keys_) message.add_compared_state_keys(key);
   return message.SerializeAsString();
+}
+
+void RestartEvidence::set_start_state(const LaunchFiles& files) {
+  start_state_keys_.clear();
+  for (const LaunchFile& file : files.state) {
+    if (file.is_carried)
+      start_state_keys_.insert(compute_hash<uint64_t>("carried " + mask_numbers(file.name)));
+  }
+  for (const std::string& name : files.dropped_names)
+    start_state_keys_.insert(compute_hash<uint64_t>("dropped " + mask_numbers(name)));
 }
 
 void RestartEvidence::add_comparison(std::span<const int64_t> restart_steps,
                                      std::span<const LaunchFile> outputs) {
+  compared_state_keys_.insert(start_state_keys_.begin(), start_state_keys_.end());
   for (const auto& [key, content] : group_by_series(outputs, 0, 0)) {
     Series& series = series_[key];
     if (series.restart_divisor() == 0) {
@@ -162,6 +178,8 @@ Result<std::string> RestartEvidence::add_slice(int64_t start_step, int64_t end_s
   RETURN_IF_ERROR(kind);
   RETURN_IF_ERROR(set_slice_end(end_step, outputs));
   std::string gap;
+  if (!std::ranges::includes(compared_state_keys_, start_state_keys_))
+    gap = "the preceding slice has not rewritten a restart file of its start state";
   if (!kind->empty())
     gap = fmt::format("{} begins with other values than the preceding slice has ended with", *kind);
   for (const auto& [key, content] : group_by_series(outputs, start_step, end_step)) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -36,6 +37,9 @@ class RestartEvidence {
   // Records what the next slice may write again. add_slice does that too.
   Result<void> set_slice_end(int64_t end_step, std::span<const LaunchFile> outputs);
 
+  // Records the launch from whose state the next one starts. add_slice and add_comparison judge it.
+  void set_start_state(const LaunchFiles& files);
+
  private:
   // Returns a kind whose first output differs from the preceding slice's last, or an empty string.
   Result<std::string> compare_slice_start(int64_t start_step, std::span<const LaunchFile> outputs);
@@ -43,6 +47,8 @@ class RestartEvidence {
   const StepCalendar calendar_;
   std::map<uint64_t, pb::RestartEvidence::Series> series_;
   std::map<uint64_t, pb::RestartEvidence::SliceEnd> slice_ends_;
+  std::set<uint64_t> start_state_keys_;
+  std::set<uint64_t> compared_state_keys_;
 };
 
 }  // namespace parareal::restart

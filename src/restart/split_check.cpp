@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <numeric>
 #include <set>
 #include <thread>
@@ -130,9 +131,12 @@ class SplitChecker {
     const Result<OutputKinds> kinds = list_output_kinds(split.outputs);
     RETURN_IF_ERROR(kinds);
     RestartEvidence evidence(options_.calendar);
-    for (size_t index = 1; index < split.launches.size(); ++index)
+    for (size_t index = 1; index < split.launches.size(); ++index) {
+      evidence.set_start_state(split.launches[index - 1]);
       evidence.add_comparison(std::span(split.steps).subspan(1, index),
                               split.launches[index].outputs);
+    }
+    evidence.set_start_state(slices.launches.front());
     RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
@@ -217,7 +221,8 @@ class SplitChecker {
   // declared. `split` has given the same files as `whole`.
   Result<void> check_start_step(const LaunchChain& split, const LaunchFiles& whole) {
     const int64_t start_step = boundaries_[0];
-    if (start_step == 0 || writes_outputs_after_two_restarts(split, whole)) return {};
+    if (start_step == 0) return {};
+    if (writes_outputs_after_two_restarts(split, whole)) return check_start_date(split, whole);
     const int64_t end_step = split.steps.back();
     const int64_t spacing = options_.step_multiple;
     if (start_step + 2 * spacing < end_step) {
@@ -227,9 +232,9 @@ class SplitChecker {
       const Result<std::string> refusal = find_difference(parts, whole);
       RETURN_IF_ERROR(refusal);
       if (!refusal->empty()) return Error{ErrorCode::kInvalidArgument, *refusal};
-      if (writes_outputs_after_two_restarts(parts, whole)) return {};
+      if (writes_outputs_after_two_restarts(parts, whole)) return check_start_date(parts, whole);
     }
-    if (spacing > 1) return check_start_date(split);
+    if (spacing > 1) return check_start_date(split, whole);
     return make_error(
         ErrorCode::kInvalidArgument,
         "steps {} to {} are too few for the split check to test the restart at step {}. "
@@ -238,22 +243,77 @@ class SplitChecker {
         start_step, end_step, start_step);
   }
 
-  // A step_multiple of whole months may stand for those, and not for its number of steps.
-  Result<void> check_start_date(const LaunchChain& split) const {
-    const auto starts_month = [this](int64_t step) {
-      return (options_.calendar.list_starting_periods(step) & StepCalendar::kMonth) != 0;
-    };
-    if (!starts_month(options_.step_multiple) || starts_month(boundaries_[0]) ||
-        !std::all_of(split.steps.begin() + 1, split.steps.end() - 1, starts_month)) {
+  bool starts_month(int64_t step) const {
+    return (options_.calendar.list_starting_periods(step) & StepCalendar::kMonth) != 0;
+  }
+
+  enum class RestartOutcome { kExact, kInexact, kUnknown };
+
+  // Repeats the steps of `split` with one restart at `step`, at which the model may be unable to
+  // stop.
+  Result<RestartOutcome> probe_restart(const LaunchChain& split, const LaunchFiles& whole,
+                                       int64_t step) {
+    if (step >= split.steps.back()) return RestartOutcome::kUnknown;
+    LaunchChain parts{{boundaries_[0]}, ""};
+    for (const int64_t end_step : {step, split.steps.back()}) {
+      const Result<void> outcome = extend_chain(parts, end_step);
+      if (!outcome && outcome.error().code == ErrorCode::kModelFailure)
+        return RestartOutcome::kUnknown;
+      RETURN_IF_ERROR(outcome);
+    }
+    const Result<std::string> refusal = find_difference(parts, whole);
+    RETURN_IF_ERROR(refusal);
+    if (!refusal->empty()) return RestartOutcome::kInexact;
+    return parts.launches.back().outputs.empty() && !whole.outputs.empty()
+               ? RestartOutcome::kUnknown
+               : RestartOutcome::kExact;
+  }
+
+  // Restarts on the first of a month say nothing about a start inside one, and a step_multiple may
+  // stand for months or a year. So this restarts on the next first of a month, and then at a step
+  // inside a month at which every constant period ends that ends both there and at the start.
+  Result<void> check_start_date(const LaunchChain& split, const LaunchFiles& whole) {
+    const int64_t start_step = boundaries_[0];
+    const int64_t end_step = split.steps.back();
+    if (!options_.calendar.origin || starts_month(start_step) ||
+        !std::all_of(split.steps.begin() + 1, split.steps.end() - 1,
+                     std::bind_front(&SplitChecker::starts_month, this))) {
       return {};
     }
+    int64_t month_step = start_step + 1;
+    while (month_step < end_step && !starts_month(month_step)) ++month_step;
+    const Result<RestartOutcome> month_outcome = probe_restart(split, whole, month_step);
+    RETURN_IF_ERROR(month_outcome);
+    const std::string date = format_date(options_.calendar.compute_date(start_step));
+    if (*month_outcome == RestartOutcome::kExact) {
+      const int64_t spacing = std::gcd(start_step, month_step);
+      int64_t step = month_step + spacing;
+      while (step < end_step && starts_month(step)) step += spacing;
+      const Result<RestartOutcome> outcome = probe_restart(split, whole, step);
+      RETURN_IF_ERROR(outcome);
+      if (*outcome == RestartOutcome::kExact) return {};
+      if (*outcome == RestartOutcome::kInexact) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the continuation starts on {}, which is inside a month, but the model restarts "
+            "exactly "
+            "on {} and not on {}. Continue from a step at which each averaging period ends",
+            date, format_date(options_.calendar.compute_date(month_step)),
+            format_date(options_.calendar.compute_date(step)));
+      }
+    }
+    constexpr double kMaxMonthDurationS = 31 * kSecondsPerDay;
+    const int64_t multiple = options_.step_multiple;
+    const bool has_constant_period =
+        *month_outcome == RestartOutcome::kInexact &&
+        static_cast<double>(multiple) * options_.calendar.step_duration_s <= kMaxMonthDurationS;
+    if (has_constant_period || !starts_month(multiple)) return {};
     return make_error(
         ErrorCode::kInvalidArgument,
         "steps {} to {} are too few for the split check to test the restart on {}, "
         "which is inside a month although step_multiple={} ends on the first of one. "
         "Continue from a step at which each averaging period ends, or for more slices",
-        boundaries_[0], split.steps.back(),
-        format_date(options_.calendar.compute_date(boundaries_[0])), options_.step_multiple);
+        start_step, end_step, date, multiple);
   }
 
   // Continues until each output pattern has matched, since a mean over several slices is written
@@ -418,15 +478,17 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   const int64_t start_step = context.options.boundary_steps[slice_index];
   const Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
   RETURN_IF_ERROR(gap);
-  if (gap->empty()) return evidence.serialize();
-  const Result<std::string> refusal =
-      SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
-  RETURN_IF_ERROR(refusal);
-  if (!refusal->empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
-                      *refusal, *gap);
+  if (!gap->empty()) {
+    const Result<std::string> refusal =
+        SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
+    RETURN_IF_ERROR(refusal);
+    if (!refusal->empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
+                        *refusal, *gap);
+    }
+    evidence.add_comparison({&start_step, 1}, files.outputs);
   }
-  evidence.add_comparison({&start_step, 1}, files.outputs);
+  evidence.set_start_state(files);
   return evidence.serialize();
 }
 

@@ -58,7 +58,7 @@ Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
 
 Result<void> handle_command_request(const pb::WorkerRequest::CreateModel& creation,
                                     const std::filesystem::path& bundle_cache_directory,
-                                    const pb::WorkerRequest& request,
+                                    const DaemonChannel& channel, const pb::WorkerRequest& request,
                                     pb::WorkerResponse& response) {
   const pb::Problem& problem = creation.problem();
   const Result<ModelImage> image = load_model_image(problem.model(), bundle_cache_directory,
@@ -68,8 +68,15 @@ Result<void> handle_command_request(const pb::WorkerRequest::CreateModel& creati
   const std::vector<BlobFile> inputs = list_blob_files(creation.inputs());
   const BlobFile* initial_state = inputs.empty() ? nullptr : &inputs.front();
   if (request.has_create_model()) return {};
-  if (request.has_run_task())
-    return run_task({*image, problem}, request.run_task(), initial_state, response);
+  if (request.has_run_task()) {
+    CommandSolver solver(*image, problem);
+    solver.set_launch_observer([&channel](int slice_count) {
+      pb::WorkerResponse notice;
+      notice.set_launched_slice_count(slice_count);
+      std::ignore = channel.write_response(notice);  // The task's response would fail too.
+    });
+    return run_task(solver, request.run_task(), initial_state, response);
+  }
   if (request.has_sample_solvers()) return time_launches(*image, problem, initial_state, response);
   if (!request.has_complete_problem()) {
     return make_error(ErrorCode::kInvalidArgument, "a command model has no request of kind={}",

@@ -126,14 +126,17 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
-  task->worker->call_after_creation([weak_task = std::weak_ptr(task)] {
+  const auto start_timeout = [weak_task = std::weak_ptr(task)](int slice_count) {
     const TaskPointer task = weak_task.lock();
-    if (task == nullptr || task->has_ended) return;
+    if (task == nullptr || task->has_ended || task->worker == nullptr) return;
     const double timeout_s = task->job->solve_timeout_s();
     task->worker->start_timeout(
-        task->timer, timeout_s > 0 ? Seconds(timeout_s) : Seconds::max(),
+        task->timer, timeout_s > 0 ? Seconds(timeout_s * slice_count) : Seconds::max(),
         fmt::format("computed for longer than solve_timeout_s={}", timeout_s));
-  });
+  };
+  task->worker->call_after_creation(std::bind_front(start_timeout, 1));
+  // The split check adds launches to a command model's task, and each has its own timeout.
+  if (problem.model().has_command()) task->worker->set_launch_handler(start_timeout);
   return {};
 }
 

@@ -94,8 +94,10 @@ class WorkerServer {
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     if (request.has_create_model()) creation_request_ = request.create_model();
-    if (has_command_model(creation_request_.problem()) && !request.has_pay_cost())
-      return handle_command_request(creation_request_, bundle_cache_directory_, request, response);
+    if (has_command_model(creation_request_.problem()) && !request.has_pay_cost()) {
+      return handle_command_request(creation_request_, bundle_cache_directory_, channel_, request,
+                                    response);
+    }
     switch (request.request_case()) {
       case pb::WorkerRequest::kCreateModel:
         if (!creation_request_.problem().has_model()) return {};  // For a gang's driver.

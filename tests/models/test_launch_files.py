@@ -12,34 +12,9 @@ import netCDF4
 import pytest
 from support.command_models import read_files, write_command_job
 from support.faults import enter_mount_namespace
-from support.harness import Client, Cluster, wait_until
+from support.harness import Cluster, wait_until
 from support.isolation import ISOLATED_ENVIRONMENT, requires_namespaces
-
-
-def write_job(
-    directory: Path,
-    script: str,
-    files: dict[str, str],
-    steps: int = 8,
-    slices: int = 4,
-    **model: Any,
-) -> Path:
-    """The script's arguments are the launch's first and last step."""
-    programs = 'programs = ["cat", "cp", "head", "ln", "rm", "sleep"]'
-    for name, text in (files | {"run.sh": f"#!/bin/sh\n{script}\n"}).items():
-        (directory / "model" / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / "model" / name).write_text(text)
-    (directory / "model/run.sh").chmod(0o755)
-    (directory / "model/command.bundle.toml").write_text(programs)
-    command = ["./run.sh", "{{start_step}}", "{{end_step}}"]
-    table = {"directory": "model", "command": command, "state": ["restart.txt"]} | model
-    job = {"steps": steps, "slices": slices, "model": table}
-    return write_command_job(directory / "job.toml", job)
-
-
-def run_serial(job_path: Path, exit_code: int = 0, **environment: str) -> str:
-    arguments = ["serial", job_path, "--raw", job_path.parent / "result"]
-    return Client(None, environment).run(*arguments, exit_code=exit_code).stderr
+from support.shell_models import run_serial, write_job
 
 
 def write_netcdf_file(path: Path, file_format: str = "NETCDF4") -> None:

@@ -144,7 +144,9 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (error || !is_running()) co_return;
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
-    if (!response.has_input_demand()) {
+    if (response.launched_slice_count() > 0) {
+      if (handle_launch_) handle_launch_(response.launched_slice_count());
+    } else if (!response.has_input_demand()) {
       dispatch_response(std::move(response));
     } else if (request_input_) {
       handle_input_demand(response.input_demand());

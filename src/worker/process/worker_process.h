@@ -55,6 +55,10 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void set_input_requester(std::function<void(const pb::InputDemand&)> request_input) {
     request_input_ = std::move(request_input);
   }
+  // `handle_launch` is called whenever a task of a command model begins a launch.
+  void set_launch_handler(std::function<void(int slice_count)> handle_launch) {
+    handle_launch_ = std::move(handle_launch);
+  }
   // Ignored unless the worker waits for `blob`.
   void provide_input(const BlobStore& store, const BlobHandle& blob);
   // The last input provided for the current request, or null. A worker exits if that is corrupt.
@@ -104,6 +108,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
   std::function<void(const pb::InputDemand&)> request_input_;
+  std::function<void(int slice_count)> handle_launch_;
   std::optional<InputWait> input_wait_;
   std::chrono::steady_clock::duration input_wait_time_{};
   BlobHandle provided_input_;
