@@ -495,7 +495,8 @@ class Run:
 
     def _has_command_model(self) -> bool:
         return bool(
-            self._details["model_version"] == "command" and not self._details["state_shape"]
+            self._details["model_version"].startswith("command")
+            and not self._details["state_shape"]
         )
 
     def _download_input(self, sha256: str) -> memoryview:
