@@ -84,10 +84,9 @@ void BlobStore::measure_free_space() {
   const int64_t free_bytes =
       is_writable ? static_cast<int64_t>(status.f_bavail * status.f_frsize) - min_free_bytes_ : 0;
   // The probe must not take the space that is kept for metadata.
-  free_bytes_ =
-      free_bytes > 0
-          ? std::min(free_bytes, write_probe_.measure_writable_bytes(make_temporary_path()))
-          : 0;
+  free_bytes_ = free_bytes > 0 ? std::min(free_bytes, write_probe_.measure_writable_bytes(
+                                                          make_temporary_path(), free_bytes))
+                               : 0;
 }
 
 std::filesystem::path BlobStore::get_path(const Digest& digest) const {

@@ -69,8 +69,8 @@ void WriteProbe::record_failure(int64_t size_bytes) {
   }
 }
 
-int64_t WriteProbe::measure_writable_bytes(const std::filesystem::path& path) {
-  const int64_t size_bytes = failed_size_bytes_.exchange(0);
+int64_t WriteProbe::measure_writable_bytes(const std::filesystem::path& path, int64_t free_bytes) {
+  const int64_t size_bytes = std::min(failed_size_bytes_.exchange(0), free_bytes);
   const int error_number =
       size_bytes > 0 ? write_zeros(path, size_bytes) : create_unnamed_file(path.parent_path());
   if (size_bytes > 0 ? is_storage_write_error(error_number)

@@ -13,7 +13,8 @@ class WriteProbe {
   // Makes measure_writable_bytes repeat a write of `size_bytes` until it succeeds. Thread-safe.
   void record_failure(int64_t size_bytes);
   // Returns an upper bound of the free space. Creates and unlinks the file `path`. Blocks.
-  int64_t measure_writable_bytes(const std::filesystem::path& path);
+  // Writes at most `free_bytes`, which must be positive: a larger write's failure proves nothing.
+  int64_t measure_writable_bytes(const std::filesystem::path& path, int64_t free_bytes);
 
  private:
   using Clock = std::chrono::steady_clock;

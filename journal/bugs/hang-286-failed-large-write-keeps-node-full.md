@@ -1,0 +1,15 @@
+# One failed write of a large state keeps a node full
+
+**Found by** an independent test of the fixes for fleets and disk space, run by a model.
+
+**Symptom.** Another program left 20 MiB for blobs while a run with states of 100 MiB computed. The node stayed `disk_full`, also after a hold, and a run with states of 1 KiB did not advance.
+
+**Cause.** `WriteProbe` reported no space until it could write the size that had failed. Each attempt also took the space that is kept for metadata.
+
+**Fix.** The probe writes at most the free space that statvfs shows for blobs. The failure of a larger write needs no other explanation.
+
+**Limit.** Under a quota that statvfs does not show, the node still counts as full until the failed size fits.
+
+**Cost.** None.
+
+**Test.** `WriteProbeTest`.
