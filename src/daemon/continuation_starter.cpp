@@ -236,6 +236,7 @@ void ContinuationStarter::decline_run(const std::string& run_id, const Error& er
   if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted ||
       api::is_worker_killed(error)) {
     request.mutable_dequeue_run()->set_refusal(error.message);
+    ++refusal_count_;
   } else {
     request.mutable_dequeue_run()->set_node_fault(error.message);
   }

@@ -21,6 +21,8 @@ class ContinuationStarter {
 
   // Whether a worker is starting the model of a run that this node has not failed to start before.
   bool is_starting_model() const;
+  // Each refusal counts as work, so that the node stays until kSoleFailureTimeout fails the run.
+  int64_t get_refusal_count() const { return refusal_count_; }
 
  private:
   void schedule_poll();
@@ -58,6 +60,7 @@ class ContinuationStarter {
   std::set<std::string> attempted_run_ids_;
   std::set<std::string> validating_run_ids_;
   std::set<std::string> declined_run_ids_;
+  int64_t refusal_count_ = 0;
   std::map<std::string, FetchProgress> fetch_progress_;  // By run ID.
 };
 

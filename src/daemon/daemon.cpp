@@ -375,9 +375,10 @@ class Daemon {
       return host_->get_trace().get_busy_seconds() +
              host_->get_gang_statistics().reserved_seconds_total;
     };
-    auto poll_other_work = [this, chunk_count = int64_t{0}]() mutable {
-      const int64_t count = link_context_->statistics.written_chunk_total;
-      return std::exchange(chunk_count, count) != count ||
+    auto poll_other_work = [this, event_count = int64_t{0}]() mutable {
+      const int64_t count = link_context_->statistics.written_chunk_total +
+                            continuation_starter_->get_refusal_count();
+      return std::exchange(event_count, count) != count ||
              continuation_starter_->is_starting_model();
     };
     idle_monitor_.emplace(event_loop_,

@@ -41,12 +41,12 @@ def test_refused_continuation_fails_before_its_only_machine_leaves(cluster, make
 
 
 @known_issue("hang-281")
-def test_crashing_runs_do_not_block_the_queue_of_one_machine(cluster, make_job, tmp_path):
+def test_crashing_runs_do_not_block_a_healthy_run_of_their_model(cluster, make_job, tmp_path):
     restart_with_keys(cluster, max_started_runs=1)
     start_compute_nodes(cluster, 1, slot_count=4)
-    compile_slab_plugin(tmp_path, "abort();")
+    compile_slab_plugin(tmp_path, "if (first_step_index + step_count > 4) abort();")
     crashing_ids = [cluster.submit(make_job(**PLUGIN_JOB)) for _ in range(3)]
-    run_id = cluster.submit(make_job(**TINY_JOB))
+    run_id = cluster.submit(make_job(**PLUGIN_JOB | {"steps": 4}))
 
     def has_crashed():
         status = cluster.get_status(crashing_ids[0])

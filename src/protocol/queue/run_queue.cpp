@@ -7,6 +7,7 @@
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/membership/run_control.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
@@ -40,6 +41,41 @@ int count_queued_runs(const Catalog& catalog) {
 Intervals get_update_delay(const Catalog& catalog) {
   return {kMinUpdateDelay.count +
           kUpdateDelayPerRun.count * static_cast<double>(catalog.get_active_run_ids().size())};
+}
+
+// Whether the run is stalled until `member`'s kSoleFailureTimeout ends or another node joins.
+bool awaits_sole_failure(const Membership& membership, const pb::Member& member,
+                         const pb::DeclinedSlice& decline, const pb::RunSummary& summary) {
+  pb::Problem problem;
+  if (!is_active(summary) || is_held(summary) || awaits_queue(summary) ||
+      !problem.ParseFromString(summary.index_entry().requirements())) {
+    return false;
+  }
+  const auto failed_names =
+      confirm_slice_failure(membership, member, decline.run_id(), problem, decline.slice_index());
+  return failed_names && failed_names->size() == 1;
+}
+
+// Returns the number of started runs for the requirements of each run that awaits_sole_failure.
+// All are counted, since a model fault keeps the others from failing too.
+std::map<std::string, int> count_runs_of_failing_requirements(const NodeContext& context) {
+  std::map<std::string, int> started_counts;
+  for (const pb::Member* member : context.membership.get_nodes()) {
+    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      if (!decline.has_sole_failure_at_ms() || !context.membership.is_alive(*member)) continue;
+      const pb::RunSummary* summary = context.catalog.find(decline.run_id());
+      if (summary && awaits_sole_failure(context.membership, *member, decline, *summary))
+        started_counts.try_emplace(summary->index_entry().requirements());
+    }
+  }
+  if (started_counts.empty()) return started_counts;
+  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *context.catalog.find(run_id);
+    const auto entry = started_counts.find(summary.index_entry().requirements());
+    if (entry != started_counts.end() && !is_held(summary) && !awaits_queue(summary))
+      ++entry->second;
+  }
+  return started_counts;
 }
 
 }  // namespace
@@ -220,6 +256,8 @@ void RunQueue::update() {
     return due_times_.clear();
   }
 
+  // These runs have a limit of their own, so that they keep no other model's runs queued.
+  const std::map<std::string, int> failing_counts = count_runs_of_failing_requirements(context_);
   std::vector<const pb::RunSummary*> summaries;
   std::vector<StartCandidate> candidates;
   std::vector<int> blocked_indexes;
@@ -234,6 +272,7 @@ void RunQueue::update() {
       if (awaits_queue(summary)) blocked_indexes.push_back(index);
       continue;
     }
+    if (!awaits_queue(summary) && failing_counts.contains(entry.requirements())) continue;
     const Precedence precedence = get_precedence(summary, entry);
     candidates.push_back({.run_id = run_id,
                           .owner = entry.owner(),
@@ -261,10 +300,18 @@ void RunQueue::update() {
     work += summaries[index]->index_entry().nominal_work();
   }
 
+  const int started_limit = get_started_limit();
+  const auto get_pool = [&](const StartCandidate& run) {
+    const pb::RunSummary& summary = *summaries[run.index];
+    const StartPool pool = find_pool(summary);
+    const auto failing = failing_counts.find(summary.index_entry().requirements());
+    if (failing == failing_counts.end()) return pool;
+    const int limit = std::min(pool.limit, started_limit) - failing->second;
+    return limit > 0 ? StartPool{.id = compute_hash(failing->first, pool.id), .limit = limit}
+                     : kBlockedPool;
+  };
   std::map<std::string, Instant> due_times;
-  for (const std::string_view run_id : select_due_runs(
-           candidates, get_started_limit(),
-           [&](const StartCandidate& run) { return find_pool(*summaries[run.index]); })) {
+  for (const std::string_view run_id : select_due_runs(candidates, started_limit, get_pool)) {
     const auto known = due_times_.find(std::string(run_id));
     due_times.emplace(run_id, known == due_times_.end() ? updated_at_ : known->second);
   }

@@ -1,0 +1,39 @@
+"""Runs that wait for a second machine before they fail on a fleet's only one."""
+
+import pytest
+from support.compute_nodes import start_compute_nodes
+from support.harness import wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.run_records import restart_with_keys
+from support.scenarios import HEARTBEAT_OPTIONS, TINY_JOB, has_exited
+
+PLUGIN_JOB = SLAB_JOB | {"model": {"source": "slab.so"}}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+
+
+def test_machine_that_refuses_a_continuation_is_not_idle(cluster, make_job, tmp_path):
+    """Otherwise the next machine begins the timeout of the refusal anew."""
+    create_body = """const PararealArray* state = config->get_input(config, "initial_state");
+  if (state && state->values[0] > 3) return 1;"""
+    compile_slab_plugin(tmp_path, create_body=create_body)
+    first_id = cluster.submit(make_job(**PLUGIN_JOB))
+    run_id = cluster.submit(make_job(**PLUGIN_JOB, continue_from=first_id))
+    (node,) = start_compute_nodes(cluster, 1, "--idle-timeout", 8)
+    wait_until(lambda: "could not start" in cluster.get_status(run_id).get("stall_cause", ""))
+    assert not has_exited(node.process, 12)
+    cluster.run("cancel", run_id)
+    assert has_exited(node.process, 60)
+
+
+def test_crashing_runs_block_no_run_of_another_model(cluster, make_job, tmp_path):
+    restart_with_keys(cluster, max_started_runs=1)
+    start_compute_nodes(cluster, 1, slot_count=4)
+    compile_slab_plugin(tmp_path, "abort();")
+    crashing_ids = [cluster.submit(make_job(**PLUGIN_JOB)) for _ in range(3)]
+    cluster.wait_for_state(cluster.submit(make_job(**TINY_JOB)), "complete")
+    states = [cluster.get_status(run_id)["state"] for run_id in crashing_ids]
+    assert states == ["running", "queued", "queued"]
