@@ -119,3 +119,11 @@ def test_vote_covers_the_settings_and_the_environment(cluster, tmp_path):
             declare_files(directory, **keys)
         assert cluster.post_job(SLAB_JOB, node_index=0).status == 503
         cluster.submit_by_http(SLAB_JOB, node_index=1)
+
+
+def test_node_that_cannot_bundle_the_model_still_counts_in_the_vote(cluster):
+    directories = [register_model(cluster, index, rate=1).parent for index in range(3)]
+    declare_files(directories[2], paths=["missing"])
+    cluster.submit_by_http(SLAB_JOB, node_index=0)
+    declare_files(directories[1], paths=["missing"])
+    assert cluster.post_job(SLAB_JOB, node_index=0).status == 503

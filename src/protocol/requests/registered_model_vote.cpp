@@ -17,7 +17,8 @@ constexpr Intervals kVoteTimeout{20};
 struct Vote {
   pb::RegisteredModel model;
   ResponseHandler handler;
-  size_t voter_count;  // Without those that have died or cannot read the model.
+  // Without those that have died. One that cannot bundle the model may have a newer version.
+  size_t voter_count;
   size_t pending_count;
   std::map<Digest, std::vector<std::string>> names_by_digest{};
 };
@@ -36,8 +37,7 @@ Error describe_refusal(const Vote& vote, const std::string& own_name) {
   return make_error(
       has_other_majority || silent_count > 0 ? ErrorCode::kUnavailable : ErrorCode::kConflict,
       "the registered model {} has other files or libraries on the nodes [{}] than on {}, and {} "
-      "of {} nodes "
-      "did not answer; expected equal files on most of them",
+      "of {} nodes did not answer or cannot bundle it; expected equal files on most of them",
       vote.model.name(), fmt::join(other_names, ", "), own_name, silent_count, vote.voter_count);
 }
 
@@ -47,7 +47,7 @@ void count_reply(NodeContext& context, Vote& vote, const std::string& name,
   --vote.pending_count;
   if (reply != nullptr && !reply->registered_model().source_digest().empty()) {
     vote.names_by_digest[reply->registered_model().source_digest()].push_back(name);
-  } else if (reply != nullptr || !context.membership.is_alive(name)) {
+  } else if (reply == nullptr && !context.membership.is_alive(name)) {
     --vote.voter_count;
   }
   if (2 * vote.names_by_digest[vote.model.source_digest()].size() > vote.voter_count) {
