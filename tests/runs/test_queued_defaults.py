@@ -72,3 +72,21 @@ def test_key_of_the_initial_state_permits_a_perturbation(cluster: Cluster, tmp_p
     del model["offset"]
     write_job(job_path, **KEYS, model=model, ensemble=ensemble)
     assert round(fetch_values(cluster, cluster.submit(job_path), tmp_path)[-1]) == 8
+
+
+def test_request_id_tells_a_given_key_from_its_provisional_default(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    compile_model(tmp_path / "slab", requires_state=False)
+    model = {"source": "slab"}
+    first_id = cluster.submit(write_job(tmp_path / "1.toml", **KEYS, model=model, cost=SLOW_COST))
+    cluster.run("hold", first_id)
+    paths = [
+        write_job(tmp_path / f"later-{index}.toml", **KEYS, model=keys, continue_from=first_id)
+        for index, keys in enumerate([{"ramp": True}, {"ramp": True, "offset": 0}])
+    ]
+    for path, other_path in (paths, reversed(paths)):
+        for _ in range(2):
+            cluster.run("submit", path, "--request-id", str(path))
+        process = cluster.run("submit", other_path, "--request-id", str(path), exit_code=2)
+        assert "another job" in process.stderr

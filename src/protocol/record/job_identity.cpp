@@ -180,6 +180,21 @@ std::set<std::string> find_derived_keys(const pb::ClientRequest::Submit& submiss
   return keys;
 }
 
+// The defaults of a queued job are provisional, so a given value that equals one proves nothing.
+bool gives_same_keys(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  const pb::Job& job = submission.job();
+  if (!stored_job.has_given_keys() || repeats_queued_job_file(job, stored_job)) return true;
+  return std::ranges::all_of(job.problem().model().parameters(), [&](const auto& parameter) {
+    const std::string& key = parameter.key();
+    const bool is_given = std::ranges::count(submission.defaulted_parameter_keys(), key) == 0;
+    const bool was_given = std::ranges::count(stored_job.given_keys().model().parameters(), key,
+                                              &pb::ModelParameter::key) > 0;
+    const pb::Job& defaulting_job = is_given ? stored_job : job;
+    return is_given == was_given || !defaulting_job.awaits_predecessor() ||
+           key == kDataFilesDigestKey;
+  });
+}
+
 }  // namespace
 
 std::string get_initial_state_digest(const pb::Problem& problem) {
@@ -201,7 +216,8 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
       submission.job().problem().cpu_class() != stored_job.problem().cpu_class()) {
     return false;
   }
-  if (!has_same_bundle(submission, stored_job)) return false;
+  if (!has_same_bundle(submission, stored_job) || !gives_same_keys(submission, stored_job))
+    return false;
   if (!repeats_queued_job_file(submission.job(), stored_job) &&
       (!has_same_predecessor(submission.job(), stored_job) ||
        !has_same_error_bound(submission, stored_job))) {
