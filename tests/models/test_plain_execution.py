@@ -134,3 +134,15 @@ def test_each_interpreter_imports_its_own_packages(
     header = "import physics\n"
     header += "VALUE = 10 * physics.VALUE + int(subprocess.check_output(DIRECTORY / 'plot.py'))"
     assert compare_with_plain_execution(model_directory, environment, header, source="") == 21
+
+
+def test_editable_installation_bundles_no_unrelated_module(
+    environment: dict[str, object], model_directory: Path, tmp_path: Path
+) -> None:
+    write_file(tmp_path / "home/.local" / SITE_PATH / "project.pth", f"{model_directory}\n")
+    write_slab_python_model(model_directory, "heat[0] = 1")
+    client, bundles = Client(environment=environment), []
+    for title in ("first", "second"):
+        write_file(model_directory / "plot_results.py", f"print({title!r})")
+        bundles.append(client.read_json("model", "bundle", model_directory / "slab.model.py"))
+    assert bundles[0]["model_bundle"] == bundles[1]["model_bundle"]

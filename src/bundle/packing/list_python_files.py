@@ -88,7 +88,16 @@ def list_shadowing_names(directories: list[str]) -> list[str]:
     """Without these local modules, a dynamic import would silently get an installed one."""
     names = {module.name for module in pkgutil.iter_modules(directories)}
     names -= sys.stdlib_module_names | {"__main__"}
-    return [name for name in sorted(names) if name.isidentifier() and find_spec(name)]
+    # After an editable installation, the interpreter also finds the local modules themselves.
+    local_directories = {Path(directory).resolve() for directory in directories}
+    other_directories = [path for path in sys.path if Path(path).resolve() not in local_directories]
+
+    def is_installed_elsewhere(name: str) -> bool:
+        specs = (find_spec(name), PathFinder.find_spec(name, other_directories))
+        paths = (path for spec in specs for path in get_locations(spec))
+        return any(path.parent.resolve() not in local_directories for path in paths)
+
+    return [name for name in sorted(names) if name.isidentifier() and is_installed_elsewhere(name)]
 
 
 def list_model_imports(
