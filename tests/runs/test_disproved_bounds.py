@@ -113,3 +113,18 @@ def test_failure_withdraws_the_bounds_of_its_run_its_retry_and_its_continuation(
     continue_active_run(retry["run_id"])
     cluster.run("cancel", retry["run_id"])
     assert_bounds_are_withdrawn(cluster, retry["run_id"], tmp_path)
+
+
+@pytest.mark.parametrize("bound", ["np.inf", "1e300"])
+def test_huge_rounding_bound_does_not_overflow_the_probe(
+    cluster: Cluster, tmp_path: Path, bound: str
+) -> None:
+    bounds = f"return (1, 1e-6) if first_step_index < 1600 else ({bound}, {bound})"
+    source = MODEL_SOURCE.replace("return 1, 1e-6", bounds).replace("1e12", "1e308")
+    source = source.replace(
+        "*= 1.02", '*= 1 + 0 * state["mass"] ** 2\n            state["mass"] *= 1.02'
+    )
+    (tmp_path / "growth.model.py").write_text(source)
+    first_id = cluster.complete_run(write_first_job(tmp_path, growth_step=10**6))
+    assert cluster.get_status(first_id)["error_bound"] > 0
+    cluster.complete_run(write_continuation(tmp_path, first_id, slices=1))

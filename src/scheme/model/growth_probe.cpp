@@ -48,7 +48,9 @@ double choose_perturbation_size(const pb::Problem& problem, int slice_index, dou
       problem.scheme().probes_growth_bound() && problem.scheme().coarse_solver_index() < 0;
   const double min_size =
       is_sequential ? kRoundingFactor * get_growth_bound(problem, slice_index).rounding_bound : 0;
-  return std::max({problem.tolerance(), 1e-9 * magnitude, min_size, 1e-30});
+  // The rounding bound may be infinite, or so large that the model would overflow.
+  const double max_size = 1e-3 * std::max(magnitude, 1.0);
+  return std::max({problem.tolerance(), 1e-9 * magnitude, std::min(min_size, max_size), 1e-30});
 }
 
 void record_model_error(GrowthProbeResult& result, const auto& outcome) {
