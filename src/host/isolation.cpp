@@ -125,12 +125,34 @@ std::string get_host_executable_path() {
   return fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
 }
 
+// Root owns the kernel's settings and the modes of its files, which all mounts of /proc share. Only
+// the directories of the sandbox's own processes stay writable.
+Arguments list_read_only_proc_mounts() {
+  Arguments arguments;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc", error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string path = entry->path();
+    if (entry->path().filename().string().find_first_not_of("0123456789") == std::string::npos)
+      continue;
+    if (path == "/proc/locks") {  // The node's file would list other processes.
+      append_arguments(arguments, {"--dev-bind", "/dev/null", path});
+    } else if (!entry->is_symlink(error)) {
+      append_arguments(arguments, {"--ro-bind-try", path, path});
+    }
+    if (error) break;
+  }
+  // With subset=pid, the node's /proc omits entries that the sandbox's has.
+  if (error || !fs::exists("/proc/sys", error)) return {"--remount-ro", "/proc"};
+  return arguments;
+}
+
 Arguments list_confined_sandbox_arguments() {
   Arguments arguments = list_sandbox_arguments();
   append_arguments(arguments, list_kernel_mounts());
   if (geteuid() == 0) {
     arguments.insert(arguments.begin(), {get_host_executable_path(), "confine"});
-    append_arguments(arguments, {"--remount-ro", "/proc"});  // Root owns the files of /proc/sys.
+    append_arguments(arguments, list_read_only_proc_mounts());
   }
   return arguments;
 }

@@ -20,7 +20,10 @@ for path in /dev/null /proc/self/fd/0; do
   chmod 600 $path
 done
 echo text > /dev/null || exit 1
-grep -q '^proc /proc proc ro' /proc/mounts || exit 1
+for path in /proc/[!0-9]*; do
+  [ -L $path ] || grep " $path " /proc/mounts | tail -n 1 | grep -q ' ro,' || exit 1
+done
+echo solver > /proc/self/comm || exit 1
 unshare --user --map-root-user --mount mount -t tmpfs scratch /tmp && exit 1
 """
 
@@ -34,7 +37,7 @@ def test_model_cannot_change_devices_or_kernel_files(tmp_path: Path) -> None:
     job_path = write_counter_job(
         tmp_path / "job.toml", script=COUNTER_SCRIPT.replace("\n", PROBE_SCRIPT, 1), slices=1
     )
-    programs = ["stat", "chmod", "grep", "unshare", "mount"]
+    programs = ["stat", "chmod", "grep", "tail", "unshare", "mount"]
     declare_files(directory.parent, "command", programs=programs, exclude=["canary"])
     script = f'{CREATE_CANARY} && "$@" >&2 && stat -c %a /dev/null'
     serial = [BINARY_DIRECTORY / "parareal", "serial", job_path, "--output", tmp_path / "result"]
