@@ -123,11 +123,11 @@ int32_t HostedInstance::advance_by_steps(const PararealGang* gang, std::span<dou
 
 int32_t HostedInstance::create(const PararealConfig& config, PararealModelInfo& info) {
   config_ = config;
-  int32_t status =
-      execute_call({MessageKind::kCreate,
-                    {config.step_count, config.first_step_index, config.slots_per_solve},
-                    {config.tolerance}},
-                   [&](const Message& request) { return answer_config_callback(config, request); });
+  int32_t status = execute_call(
+      {MessageKind::kCreate,
+       {config.step_count, config.first_step_index, config.slots_per_solve, checks_arrays_ ? 1 : 0},
+       {config.tolerance}},
+      [&](const Message& request) { return answer_config_callback(config, request); });
   if (status == 0 && !decode_model_info()) {
     process_->terminate("has invalid tiling.column_costs");
     status = kHostEndedStatus;

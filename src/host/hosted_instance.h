@@ -48,6 +48,7 @@ class HostedInstance final : public ProxyInstance {
   bool has_ended() const override { return process_->has_ended(); }
   Result<void> check_files() const override { return image_.check_files(); }
   void set_has_artificial_cost(bool has_cost) override { has_artificial_cost_ = has_cost; }
+  void set_checks_arrays(bool checks_arrays) override { checks_arrays_ = checks_arrays; }
 
  private:
   // Returns the answer to a callback, or nothing if it is invalid during the call.
@@ -70,6 +71,7 @@ class HostedInstance final : public ProxyInstance {
   const ModelImage& image_;
   const std::unique_ptr<HostProcess> process_;
   GangRelay gang_relay_;
+  bool checks_arrays_ = true;
   bool has_artificial_cost_ = false;
   PararealConfig config_{};  // Only input_store and its functions stay valid.
   Message reply_;            // The kReturn of the last call.

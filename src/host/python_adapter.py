@@ -138,10 +138,14 @@ def map_values(descriptor: int, value_count: int) -> Values:
     return mapped_buffers[descriptor][:value_count]
 
 
+# SchemeParameters.checks_model_arrays of the only instance of this process.
+checks_arrays = True
+
+
 def convert_array(values: ArrayLike, description: str) -> NDArray[Any]:
     """As np.asarray, which would expose the arbitrary numbers beneath a mask."""
-    if type(values) is np.ndarray:
-        return values
+    if type(values) is np.ndarray or not checks_arrays:
+        return np.asarray(values)
     ma: Any = np.ma
     if ma.is_masked(array := ma.asarray(values)):
         raise ValueError(
@@ -173,7 +177,7 @@ class InputRecords:
         try:
             indexes = range(len(self))[key]
             # A list would clip the range, and the steps beyond the input would lack their records.
-            limits = (key.start, key.stop) if isinstance(key, slice) else ()
+            limits = (key.start, key.stop) if isinstance(key, slice) and checks_arrays else ()
             if any(limit is not None and abs(limit) > len(self) for limit in limits):
                 raise IndexError
         except IndexError:
@@ -352,12 +356,12 @@ class Tile:
 
     def compute_max(self, array: ArrayLike) -> float:
         """Returns the largest unmasked value in the arrays of all tiles, or NaN if one has it."""
-        if type(array) is not np.ndarray:
+        if type(array) is not np.ndarray and checks_arrays:
             ma: Any = np.ma
             array = ma.asarray(array, np.float64).filled(-math.inf)
-        maximum = float(np.max(array))
+        maximum = float(np.array([np.max(array) + 0.0], np.float64)[0])
         # The XOR orders negative numbers as integers, so a NaN or a zero must not have a sign.
-        bits = np.array([math.nan if math.isnan(maximum) else maximum + 0.0]).view(np.int64)
+        bits = np.array([math.nan if math.isnan(maximum) else maximum]).view(np.int64)
         bits = self._reduce_integers(REDUCE_MAX, bits ^ (bits >> 63 & 2**63 - 1))
         return float((bits ^ (bits >> 63 & 2**63 - 1)).view(np.float64)[0])
 
@@ -711,6 +715,8 @@ class ModelServer:
         self._instance = None
 
     def _create_instance(self, call: Message) -> Message:
+        global checks_arrays
+        checks_arrays = bool(call.integers[3])
         try:
             self._instance = Instance(self._model_class, Config(call))
             return self._instance.describe_model()

@@ -1,5 +1,6 @@
 """The adapter against a scripted service, which needs neither a gang nor a race."""
 
+import contextlib
 import importlib.util
 import math
 import mmap
@@ -8,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from types import ModuleType
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -95,3 +97,19 @@ def test_range_beyond_an_input_is_refused(adapter: ModuleType) -> None:
             rain[key]
     for key in (slice(3, 5), slice(None), slice(-5, -1), slice(5, 5), slice(None, None, -2)):
         assert rain[key].tolist() == list(range(5))[key]
+
+
+@pytest.mark.parametrize("checks_arrays", [False, True])
+def test_stored_run_without_the_checks_gets_the_arrays_of_its_release(
+    adapter: ModuleType, checks_arrays: bool
+) -> None:
+    server = adapter.ModelServer.__new__(adapter.ModelServer)
+    server._model_class = None
+    adapter.Instance = mock.Mock()
+    server._create_instance(adapter.Message(adapter.Kind.CREATE, [8, 0, 1, checks_arrays], [0]))
+    rain = adapter.InputRecords("rain", [5])
+    rain._read_records = lambda first_index, count: np.arange(first_index, first_index + count)
+    with pytest.raises(IndexError) if checks_arrays else contextlib.nullcontext():
+        assert rain[3:64].tolist() == [3, 4]
+    with pytest.raises(ValueError, match="masked") if checks_arrays else contextlib.nullcontext():
+        assert adapter.convert_array(MASKED_VALUES, "heat").tolist() == [1, 2]

@@ -78,3 +78,14 @@ def test_model_gets_the_shared_libraries_of_its_interpreter(environment, tmp_pat
     path = "pathlib.Path(__file__).parent / 'lib/extension.so'"
     header = f"import ctypes; RATE = ctypes.CDLL({path}).call_library()"
     assert solve_serially(environment, write_model(tmp_path, header)) == 24
+
+
+def test_new_run_fails_on_a_masked_value(cluster, environment, tmp_path):
+    (directory := tmp_path / "model").mkdir()
+    write_model(directory, statement='return {"mass": np.ma.array([1.0], mask=True)}')
+    model = {"source": str(directory / "source.model.py")}
+    job = write_job(tmp_path / "job.toml", steps=8, slices=4, tolerance=0, model=model)
+    client = cluster.make_client(0)
+    client.environment = environment
+    process = client.run("run", job, "--raw", tmp_path / "raw", exit_code=1)
+    assert "masked values" in process.stderr

@@ -72,7 +72,11 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
     return false;
   }
   job.set_replaced_state_digest(get_initial_state_digest(job.problem()));
+  const bool checks_model_arrays = job.problem().scheme().checks_model_arrays();
   *job.mutable_problem() = request.problem();
+  // A run that release 0.5.0 queued starts without the checks, as it would have.
+  if (!checks_model_arrays && job.problem().has_scheme())
+    job.mutable_problem()->mutable_scheme()->clear_checks_model_arrays();
   if (request.has_state_description())
     *job.mutable_state_description() = request.state_description();
   if (request.has_model_description())

@@ -312,6 +312,8 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel
     RETURN_IF_ERROR(proxy_instance);
     instance->proxy_instance_ = *std::move(proxy_instance);
     instance->instance_ = instance->proxy_instance_.get();
+    instance->proxy_instance_->set_checks_arrays(!problem.has_scheme() ||
+                                                 problem.scheme().checks_model_arrays());
     if (std::ranges::count(problem.model().parameters(), kDataFilesDigestKey,
                            &pb::ModelParameter::key) > 0)
       instance->reader_.get_text(kDataFilesDigestKey, "");

@@ -31,6 +31,8 @@ class ProxyInstance {
   virtual Result<void> check_files() const = 0;
   // Without it, the model need not wait for PararealGang::report_work.
   virtual void set_has_artificial_cost(bool has_cost) = 0;
+  // Sets SchemeParameters.checks_model_arrays, before `create`.
+  virtual void set_checks_arrays(bool checks_arrays) = 0;
 };
 
 class ModelProxy : public PararealModel {

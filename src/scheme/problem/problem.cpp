@@ -172,7 +172,10 @@ void copy_unhashed_keys(const pb::Problem& source, pb::Problem& target) {
 std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
   copy_unhashed_keys(pb::Problem(), canonical);
-  if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
+  if (canonical.has_scheme()) {
+    canonical.mutable_scheme()->clear_reason();
+    canonical.mutable_scheme()->clear_checks_model_arrays();
+  }
   canonical.mutable_model()->clear_bundle();
   if (problem.model().has_bundle() && !problem.model().bundle().is_attached())
     canonical.mutable_model()->mutable_bundle()->set_digest(problem.model().bundle().digest());

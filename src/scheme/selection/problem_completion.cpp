@@ -98,6 +98,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   Result<pb::SchemeParameters> scheme = choose_scheme_parameters(model, problem);
   RETURN_IF_ERROR(scheme);
   *problem.mutable_scheme() = *std::move(scheme);
+  problem.mutable_scheme()->set_checks_model_arrays(problem.model().has_bundle());
   problem.mutable_model()->set_version(model.get_model().version);
   problem.mutable_model()->set_coarse_version(get_coarse_version(model.get_model()));
   *problem.mutable_model()->mutable_parameters() = model.get_parameters();

@@ -12,9 +12,11 @@ namespace {
 // Validation allows 120 s, and a worker may also have to wait for a core.
 constexpr double kDefaultCreateTimeoutS = 600;
 
-// The problem's digest omits an attached bundle, of which a node may have tried several.
+// The problem's digest omits an attached bundle, of which a node may have tried several, and
+// checks_model_arrays.
 Digest compute_reuse_key(const pb::Problem& problem) {
-  return compute_digest(compute_problem_digest(problem) + problem.model().bundle().digest());
+  return compute_digest(compute_problem_digest(problem) + problem.model().bundle().digest() +
+                        (problem.scheme().checks_model_arrays() ? "1" : "0"));
 }
 
 }  // namespace
