@@ -16,8 +16,12 @@ set(host_executable_path ${CMAKE_CURRENT_BINARY_DIR}/parareal-host)
 set(python_adapter_path ${CMAKE_CURRENT_SOURCE_DIR}/python_adapter.py)
 set(embedded_source ${PROJECT_BINARY_DIR}/generated/host/embedded_files.cpp)
 configure_file(embedded_files.cpp.in ${embedded_source} @ONLY)
-set_source_files_properties(${embedded_source} PROPERTIES
-                            OBJECT_DEPENDS "${host_executable_path};${python_adapter_path}")
+set(embedded_digests ${PROJECT_BINARY_DIR}/generated/host/embedded_digests.h)
+add_custom_command(OUTPUT ${embedded_digests}
+                   COMMAND ${CMAKE_COMMAND} -E sha256sum ${host_executable_path} ${python_adapter_path}
+                           | sed "s,^,// ," > ${embedded_digests}
+                   DEPENDS parareal-host ${python_adapter_path} VERBATIM)
+set_source_files_properties(${embedded_source} PROPERTIES OBJECT_DEPENDS ${embedded_digests})
 target_sources(parareal_host PRIVATE ${embedded_source})
 add_dependencies(parareal_host parareal-host)
 
