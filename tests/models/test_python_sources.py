@@ -87,5 +87,5 @@ def test_new_run_fails_on_a_masked_value(cluster, environment, tmp_path):
     job = write_job(tmp_path / "job.toml", steps=8, slices=4, tolerance=0, model=model)
     client = cluster.make_client(0)
     client.environment = environment
-    process = client.run("run", job, "--raw", tmp_path / "raw", exit_code=1)
-    assert "masked values" in process.stderr
+    status = cluster.wait_for_state(client.submit(job), "failed", "complete")
+    assert "masked values" in status["error"]["message"]

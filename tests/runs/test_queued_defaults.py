@@ -83,7 +83,7 @@ def test_request_id_tells_a_given_key_from_its_provisional_default(
     cluster.run("hold", first_id)
     paths = [
         write_job(tmp_path / f"later-{index}.toml", **KEYS, model=keys, continue_from=first_id)
-        for index, keys in enumerate([{"ramp": True}, {"ramp": True, "offset": 0}])
+        for index, keys in enumerate([{"ramp": True}, {"ramp": True, "origin": 8}])
     ]
     for path, other_path in (paths, reversed(paths)):
         for _ in range(2):
