@@ -82,7 +82,13 @@ def test_request_id_tells_a_given_key_from_its_provisional_default(
     first_id = cluster.submit(write_job(tmp_path / "1.toml", **KEYS, model=model, cost=SLOW_COST))
     cluster.run("hold", first_id)
     paths = [
-        write_job(tmp_path / f"later-{index}.toml", **KEYS, model=keys, continue_from=first_id)
+        write_job(
+            tmp_path / f"later-{index}.toml",
+            **KEYS,
+            name="later",
+            model=keys,
+            continue_from=first_id,
+        )
         for index, keys in enumerate([{"ramp": True}, {"ramp": True, "origin": 8}])
     ]
     for path, other_path in (paths, reversed(paths)):
