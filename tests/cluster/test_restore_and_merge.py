@@ -50,6 +50,14 @@ def restore_backup(cluster: Cluster, backup_directories: list[Path]) -> list[Pat
     return replaced_directories
 
 
+def erase_record(cluster: Cluster, record_id: str) -> None:
+    key = f"record/{record_id}".encode()
+    for index in range(NODE_COUNT):
+        path = cluster.get_data_directory(index) / "metadata.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+            connection.execute("DELETE FROM metadata WHERE key = ?", [key])
+
+
 def complete_forced_run(cluster: Cluster, directory: Path, seed: int) -> str:
     write_forcing(directory, seed, day_count=24)
     import_forcing(cluster, directory)
@@ -155,16 +163,35 @@ def test_data_set_of_a_run_with_a_lost_record_is_not_deleted(
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
     run_id = complete_forced_run(cluster, tmp_path, seed=1)
     cluster.stop_nodes()
-    for index in range(NODE_COUNT):
-        path = cluster.get_data_directory(index) / "metadata.sqlite"
-        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-            connection.execute("DELETE FROM metadata WHERE key = ?", [f"record/{run_id}".encode()])
+    erase_record(cluster, run_id)
     assert cluster.recover()["lost_runs"] == [run_id]
     cluster.start_nodes()
     cluster.wait_for_state(run_id, "failed")
     assert run_id in cluster.run("input", "delete", "forcing", exit_code=2).stderr
     cluster.run("delete", run_id)
     cluster.run("input", "delete", "forcing")
+
+
+def test_repeated_import_of_a_lost_data_set_serves_its_runs(
+    start_cluster: StartCluster, make_job: Callable[..., Path], tmp_path: Path
+) -> None:
+    cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
+    write_forcing(tmp_path, day_count=24)
+    import_forcing(cluster, tmp_path)
+    job_path = write_forced_job(tmp_path, {"data_set": "forcing"}, steps=2, slices=1)
+    run_id = cluster.complete_run(job_path)
+    lost_id = list_data_sets(cluster)["forcing"]["data_set_id"]
+    cluster.stop_nodes()
+    erase_record(cluster, lost_id)
+    assert [entry["state"] for entry in cluster.recover()["data_sets"]] == ["lost"]
+    cluster.start_nodes()
+    import_forcing(cluster, tmp_path)
+    job_path = make_job(continue_from=run_id, steps=2, slices=1, model={})
+    cluster.run("delete", cluster.complete_run(job_path))
+    assert run_id in cluster.run("input", "delete", "forcing", exit_code=2).stderr
+    cluster.run("delete", run_id)
+    cluster.run("input", "delete", "forcing")
+    cluster.run("input", "delete", lost_id)
 
 
 def test_configuration_in_a_backup_does_not_address_the_original(

@@ -5,7 +5,6 @@ import shutil
 import tarfile
 
 from support import faults
-from support.data_sets import import_forcing, write_forced_job, write_forcing
 from support.harness import REPOSITORY, Cluster, poll_until, wait_until
 from support.run_records import restart_with_keys
 from support.scenarios import (
@@ -15,31 +14,6 @@ from support.scenarios import (
     known_issue,
     submit_to_node,
 )
-
-
-@known_issue("loss-212")
-def test_repeated_import_of_a_lost_data_set_is_needed_by_its_runs(start_cluster, tmp_path):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    # Each record then has three holders: node-0, node-1 and one other.
-    faults.assign_failure_domains(cluster, ["first", "second", "third", "third", "third"])
-    write_forcing(tmp_path, day_count=4)
-    import_forcing(cluster, tmp_path)
-    job_path = write_forced_job(tmp_path, {"data_set": "forcing"}, steps=2, slices=1)
-    cluster.run("wait", *[cluster.submit(job_path) for _ in range(12)])
-    cluster.stop_nodes()
-    for index in (0, 1):
-        faults.wipe_disk(cluster, index)
-
-    def is_lost_without(node_index):
-        report = cluster.recover("--dry-run", "--without", f"node-{node_index}")
-        return report["data_sets"][0]["state"] == "lost"
-
-    faults.wipe_disk(cluster, next(filter(is_lost_without, range(2, 5))))
-    assert cluster.recover()["runs"]
-    cluster.start_nodes()
-    import_forcing(cluster, tmp_path)
-    process = cluster.run("input", "delete", "forcing", exit_code=None)
-    assert_promise(process.returncode != 0, "the inputs of the recovered runs were deleted")
 
 
 @known_issue("promise-213")

@@ -4,6 +4,7 @@
 
 #include "cli/client/run_checks.h"
 #include "cli/jobs/command_state.h"
+#include "cli/jobs/data_set_inputs.h"
 #include "cli/jobs/restart_file.h"
 #include "cli/jobs/resubmission.h"
 #include "common/file.h"
@@ -68,6 +69,7 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
   }
   Result<LoadedJob> earlier_job = download_job(run, *status);
   RETURN_IF_ERROR(earlier_job);
+  replace_lost_data_sets(run.get_client(), *earlier_job);
   const pb::Problem& problem = earlier_job->get_problem();
   Continuation start;
   start.step_index = problem.first_step_index() + problem.step_count();

@@ -1,5 +1,6 @@
 #include "cli/jobs/data_set_inputs.h"
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -92,6 +93,13 @@ Result<void> add_data_set(ClusterClient& client, const std::string& name, Conver
   return {};
 }
 
+bool has_series_index(const json& status, const Digest& index_digest) {
+  const json entries = status.value(json::json_pointer("/description/inputs"), json());
+  return std::any_of(entries.begin(), entries.end(), [&](const json& entry) {
+    return entry.value("index_sha256", "") == format_hex(index_digest);
+  });
+}
+
 // Returns an empty string if no data set has `series`. A lost one must not prevent a fetch of
 // results.
 Result<std::string> find_data_set_id(ClusterClient& client, const pb::Job& job,
@@ -101,9 +109,7 @@ Result<std::string> find_data_set_id(ClusterClient& client, const pb::Job& job,
     const Result<json> status = get_data_set_status(client, data_set_id);
     if (!status && status.error().code == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(status);
-    for (const json& entry : status->value(json::json_pointer("/description/inputs"), json())) {
-      if (entry.value("index_sha256", "") == format_hex(series.blob().digest())) return data_set_id;
-    }
+    if (has_series_index(*status, series.blob().digest())) return data_set_id;
   }
   return std::string();
 }
@@ -177,6 +183,30 @@ Result<void> download_series_indexes(const RemoteRun& run, LoadedJob& job) {
     RETURN_IF_ERROR(add_series_source(*std::move(index), read_part, *data_set_id, job.series));
   }
   return {};
+}
+
+void replace_lost_data_sets(ClusterClient& client, LoadedJob& job) {
+  if (job.job.data_set_ids().empty()) return;
+  const Result<json> list = client.call("GET", "/v1/data-sets");
+  if (!list) return;
+  std::set<std::string> lost_ids;
+  std::vector<std::string> complete_ids;
+  for (const json& data_set : list->at("data_sets")) {
+    const std::string data_set_id = data_set.at("data_set_id");
+    if (data_set.at("state") == "lost") lost_ids.insert(data_set_id);
+    if (data_set.at("state") == "complete") complete_ids.push_back(data_set_id);
+  }
+  for (auto& [index_digest, source] : job.series) {
+    if (!lost_ids.contains(source->data_set_id)) continue;
+    for (const std::string& data_set_id : complete_ids) {
+      const Result<json> status = get_data_set_status(client, data_set_id);
+      if (!status || !has_series_index(*status, index_digest)) continue;
+      auto replacement = std::make_shared<SeriesSource>(*source);
+      replacement->data_set_id = data_set_id;
+      source = std::move(replacement);
+      break;
+    }
+  }
 }
 
 void assign_data_set_ids(LoadedJob& job) {

@@ -44,6 +44,10 @@ Result<ConvertedInputs> download_data_sets(Connection& connection,
 // Fills job.series for the job of a run.
 Result<void> download_series_indexes(const RemoteRun& run, LoadedJob& job);
 
+// Gives each series of a lost data set the ID of a complete one that has it, such as the repeated
+// import. If it finds none, the cluster refuses a job that inherits the series.
+void replace_lost_data_sets(ClusterClient& client, LoadedJob& job);
+
 // Sets job.data_set_ids to those that store the job's series.
 void assign_data_set_ids(LoadedJob& job);
 

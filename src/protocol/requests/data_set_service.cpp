@@ -40,6 +40,18 @@ Result<void> check_copies(const Membership& membership, const std::vector<PartCo
   return {};
 }
 
+// The earlier IDs of the data set's name that are not known to be deleted. Their records are lost,
+// and their runs read the parts of this data set, which has no references from them.
+std::vector<std::string> list_lost_ids(const Catalog& catalog, const pb::RunStatus& record) {
+  std::vector<std::string> ids;
+  for (int generation = 0;; ++generation) {
+    const std::string id = compute_data_set_id(record.data_set().data_set().name(), generation);
+    if (id == record.run_id()) return ids;
+    if (!catalog.is_deleted(id)) ids.push_back(id);
+    if (catalog.find(id) == nullptr) return ids;
+  }
+}
+
 }  // namespace
 
 DataSetService::DataSetService(NodeContext& context, BlobTable& blobs, BlobRestorer& copies,
@@ -73,7 +85,9 @@ void DataSetService::handle_request(const pb::DataSetRequest& request,
       case pb::DataSetRequest::kComplete:
         return complete_import(record, request.complete(), handler);
       case pb::DataSetRequest::kDeleteDataSet:
-        return delete_data_set(context_, record.run_id(), record.data_set().data_set(), handler);
+        return check_no_run_needs(list_lost_ids(context_.catalog, record), handler, [=, this] {
+          delete_data_set(context_, record.run_id(), record.data_set().data_set(), handler);
+        });
       default:
         return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
     }
@@ -223,6 +237,26 @@ void DataSetService::complete_import(const pb::RunStatus& record, const pb::Data
   locate_blobs(context_, record.run_id(), {}, handle_locations);
 }
 
+void DataSetService::check_no_run_needs(const std::vector<std::string>& lost_ids,
+                                        const ResponseHandler& handle_refusal,
+                                        const std::function<void()>& handle_success) {
+  if (lost_ids.empty()) return handle_success();
+  lister_.list_runs({}, [=](pb::ClientResponse list) {
+    if (list.error_code() != 0) return handle_refusal(std::move(list));
+    for (const pb::RunStatus& run : list.runs()) {
+      for (const std::string& lost_id : lost_ids) {
+        if (!may_need_data_set(run, lost_id)) continue;
+        return handle_refusal(
+            make_error_response(make_error(ErrorCode::kConflict,
+                                           "run_id={} may need data_set_id={}, which is lost, or "
+                                           "its repeated import; delete the run first",
+                                           run.run_id(), lost_id)));
+      }
+    }
+    handle_success();
+  });
+}
+
 // Its references are lost too, but it gets no new ones.
 void DataSetService::delete_lost_data_set(const std::string& data_set_id,
                                           const ResponseHandler& handler) {
@@ -231,14 +265,7 @@ void DataSetService::delete_lost_data_set(const std::string& data_set_id,
     return handler(make_error_response(
         make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", data_set_id)));
   }
-  lister_.list_runs({}, [this, data_set_id, handler](pb::ClientResponse list) {
-    if (list.error_code() != 0) return handler(std::move(list));
-    for (const pb::RunStatus& run : list.runs()) {
-      if (!may_need_data_set(run, data_set_id)) continue;
-      return handler(make_error_response(
-          make_error(ErrorCode::kConflict, "run_id={} may need data_set_id={}; delete it first",
-                     run.run_id(), data_set_id)));
-    }
+  check_no_run_needs({data_set_id}, handler, [this, data_set_id, handler] {
     pb::ClientRequest request;
     request.mutable_delete_run();
     route_request(context_, data_set_id, request, [handler](const pb::ClientResponse& response) {

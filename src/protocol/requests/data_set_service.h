@@ -29,6 +29,9 @@ class DataSetService {
   Result<void> check_disk_space(int64_t size_bytes) const;
   void complete_import(const pb::RunStatus& record, const pb::DataSetContent& content,
                        const ResponseHandler& handler);
+  void check_no_run_needs(const std::vector<std::string>& lost_ids,
+                          const ResponseHandler& handle_refusal,
+                          const std::function<void()>& handle_success);
   void delete_lost_data_set(const std::string& data_set_id, const ResponseHandler& handler);
 
   NodeContext& context_;
