@@ -70,6 +70,7 @@ open ones.
 | [native-gangs](native-gangs.md) | What limits one run without artificial cost, and a gang's cost per step? |
 | [protocol-cost](protocol-cost.md) | What does the protocol cost on 512 nodes? |
 | [one-run](one-run.md) | What limits one run on 512 real machines? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is a night on 512 local processes from its limit, and what did the fixes since 0.5.0 cost? |
 
 ## Interfaces
 

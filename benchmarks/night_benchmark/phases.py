@@ -87,7 +87,8 @@ def read_finished_spans(trace_path: Path, origin_s: float) -> list[Document]:
 
 def format_phases(spans: list[Document], statuses: list[Document], origin_s: float) -> list[str]:
     start_times_s = {
-        span["pid"]: span["start_s"] for span in sorted(spans, key=lambda span: -span["start_s"])
+        span["pid"]: span["start_s"]
+        for span in sorted(spans, key=lambda span: -float(span["start_s"]))
     }
     finish_times_s = {run["run_id"]: run["finished_at_ms"] / 1e3 - origin_s for run in statuses}
     solve_end_times_s = get_end_times_s(spans, "run_id")
@@ -114,15 +115,17 @@ def format_outcome(report: Document) -> str:
     )
 
 
-def format_last_runs(report: Document) -> list[str]:
+def format_longest_runs(report: Document) -> list[str]:
     """Each run's gang sizes are the means over the quarters of the samples."""
     lines = []
-    for index, run in sorted(enumerate(report["runs"]), key=lambda r: -r[1]["duration_s"])[:3]:
+    runs = sorted(enumerate(report["runs"]), key=lambda entry: -float(entry[1]["duration_s"]))
+    for index, run in runs[:3]:
         sizes = [sample["gang_sizes"][index] for sample in report["progress"]]
         quarters = [sizes[i * len(sizes) // 4 : (i + 1) * len(sizes) // 4] for i in range(4)]
+        mean_sizes = [round(statistics.mean(quarter or [0])) for quarter in quarters]
         lines.append(
             f"{run['name']} {run['scheme']['method']} W {run['work_ratio']:.2f}"
-            f" {run['duration_s']:.1f} s gang {[round(statistics.mean(q or [0])) for q in quarters]}"
+            f" {run['duration_s']:.1f} s gang {mean_sizes}"
         )
     return [*lines, "critical path % " + format_shares(report["critical_path"]["shares"], 1)]
 
@@ -166,5 +169,5 @@ def run_benchmark(arguments: list[str]) -> int:
             shares = {name: totals[f"{name}_seconds"] for name in SHARE_COUNTER_NAMES}
             print(f"until {time_s:.1f} s %", format_shares(shares, totals["nodes"] * time_s))
             break
-    print(*format_last_runs(report), sep="\n")
+    print(*format_longest_runs(report), sep="\n")
     return get_exit_code(options, report)
