@@ -8,4 +8,6 @@
 
 **Fix.** It is also opened for that step.
 
-**Test.** `tests/runs/test_chain_boundaries.py`.
+**Cost.** A restart file of that step now has the earlier run's model.
+
+**Test.** `tests/runs/test_chain_boundaries.py`. `test_each_restart_file_of_a_chain_has_the_clock_of_its_run` expected the later run's `dt_s` at that step. It now expects the earlier one's, and the later one's at the next step.

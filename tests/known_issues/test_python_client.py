@@ -1,13 +1,17 @@
 """Jobs, waits and interrupts of the Python client."""
 
+import gc
 import os
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import parareal
 import pytest
+from parareal._netcdf_lock import NETCDF_LOCK
 from support.command_models import COUNTER_MODEL, write_counter_job
 from support.harness import BINARY_DIRECTORY, REPOSITORY, poll_until, wait_until
 from support.model_builders import write_script, write_slab_python_model
@@ -82,3 +86,15 @@ def test_step_of_a_chain_is_not_read_from_another_run(cluster, make_job, tmp_pat
             assert_promise(dataset.attrs["run_id"] == run_id, dataset.attrs["run_id"])
     except parareal.PararealError as error:
         assert "was replaced" in str(error)
+
+
+@known_issue("promise-301")
+def test_dataset_that_is_dropped_beside_another_thread_closes_its_file(cluster, make_job, tmp_path):
+    run = make_python_client(cluster).get_run(cluster.complete_run(make_job()))
+    datasets = [run.open_dataset(tmp_path / "result.nc")]
+    with NETCDF_LOCK, ThreadPoolExecutor(1) as executor:
+        executor.submit(datasets.clear).result()
+        executor.submit(gc.collect).result()
+    run.open_dataset(tmp_path / "other.nc").close()
+    open_paths = [path.resolve() for path in Path("/proc/self/fd").iterdir()]
+    assert_promise(tmp_path / "result.nc" not in open_paths, "the file is still open")

@@ -139,7 +139,8 @@ def test_each_restart_file_of_a_chain_has_the_clock_of_its_run(
     run_id = cluster.complete_run(
         make_job(**JOB | {"model": {"dt_s": 300}}, continue_from=first_id)
     )
-    for step, dt_s, time_s in ((399, 600, 239400), (400, 300, 240000), (800, 300, 360000)):
+    cases = [(399, 600, 239400), (400, 600, 240000), (401, 300, 240300), (800, 300, 360000)]
+    for step, dt_s, time_s in cases:
         cluster.run("fetch", run_id, "--chain", "--step", step, "--restart", tmp_path / "state.nc")
         job_path = make_job(continue_from={"path": "state.nc"})
         cluster.run("serial", job_path, "--step", step + 1, "--output", tmp_path / "result.nc")
