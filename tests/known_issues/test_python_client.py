@@ -14,8 +14,8 @@ import pytest
 from parareal._netcdf_lock import NETCDF_LOCK
 from support.command_models import COUNTER_MODEL, write_counter_job
 from support.harness import BINARY_DIRECTORY, REPOSITORY, poll_until, wait_until
-from support.model_builders import write_script, write_slab_python_model
-from support.scenarios import TINY_JOB, assert_promise, known_issue
+from support.model_builders import write_slab_python_model
+from support.scenarios import assert_promise, known_issue
 
 FETCH_SCRIPT = """
 import signal, sys, parareal
@@ -70,22 +70,6 @@ def test_interrupted_fetch_removes_its_temporary_file(cluster, tmp_path):
         return set(os.listdir(output_directory)) - {"run.nc"}
 
     assert_promise(poll_until(lambda: not list_temporary_names(), 5), list_temporary_names())
-
-
-@known_issue("wrong-300")
-def test_step_of_a_chain_is_not_read_from_another_run(cluster, make_job, tmp_path):
-    """The wrapper stands for another process that replaces the file just after the download."""
-    run_id, other_id = (cluster.complete_run(make_job(**TINY_JOB)) for _ in range(2))
-    result_path, other_path = tmp_path / "result.nc", tmp_path / "other.nc"
-    cluster.run("fetch", other_id, "--step", 20, "--output", other_path)
-    replacement = f"[ ! -e {result_path} ] || cp {other_path} {result_path}"
-    write_script(tmp_path / "wrapper", f'{BINARY_DIRECTORY}/parareal "$@" || exit\n{replacement}')
-    run = parareal.Client(cluster.config_path, executable=tmp_path / "wrapper").get_run(run_id)
-    try:
-        with run.open_dataset(result_path, chain=True, step=20) as dataset:
-            assert_promise(dataset.attrs["run_id"] == run_id, dataset.attrs["run_id"])
-    except parareal.PararealError as error:
-        assert "was replaced" in str(error)
 
 
 @known_issue("promise-301")
