@@ -3,8 +3,6 @@
 from support.command_models import COUNTER_SCRIPT, write_counter_job
 from support.scenarios import assert_promise, known_issue
 
-# Names its restart after its time, and reads the pattern's first match.
-
 
 @known_issue("loss-274")
 def test_result_keeps_the_start_file_to_which_the_model_links(client, tmp_path):
