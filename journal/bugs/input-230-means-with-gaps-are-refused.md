@@ -7,8 +7,8 @@ absent days.
 
 **Cause.** The fix of input-124 took any three records with a longer spacing for longer means.
 
-**Fix.** Records count as longer only on evidence: a longer calendar period, other `cell_methods`, or a spacing of over 2.5 medians at an end of the
-series. The last has two readings, so a calendar `convention` is accepted for it.
+**Fix.** Records count as longer only on evidence: a longer calendar period, other `cell_methods`, or a longer spacing at an end of the
+series (see input-310). The last has two readings, so a calendar `convention` is accepted for it.
 
 **Cost.** Weekly means in the middle of a daily series, with the same `cell_methods`, are read as days between gaps, which needs `max_gap_days`.
 

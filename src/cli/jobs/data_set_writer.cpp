@@ -16,6 +16,27 @@ json format_blob(const Digest& digest, size_t size_bytes) {
   return {{"sha256", format_hex(digest)}, {"size_bytes", size_bytes}};
 }
 
+// Jobs apply the max_dry_fraction of the stored report, which a repeated import cannot change.
+Result<void> check_dry_fractions(const std::string& name, const json& stored, const json& current) {
+  const json reports = stored.value(json::json_pointer("/report/inputs"), json::object());
+  const json::json_pointer pointer("/dry_water/max_dry_fraction");
+  for (const auto& [input_name, report] : reports.items()) {
+    // Imports before 0.6.0 did not record the key, and no job applies it to them.
+    if (!report.contains("dry_water")) continue;
+    const json stored_value = report.value(pointer, json());
+    const json value =
+        current.value(json::json_pointer("/report/inputs") / input_name / pointer, json());
+    if (value == stored_value) continue;
+    return make_error(
+        ErrorCode::kConflict,
+        "data set {:?} exists with other keys: its {} has {}; choose another name, "
+        "or delete it",
+        name, input_name,
+        stored_value.is_null() ? "no max_dry_fraction" : "max_dry_fraction=" + stored_value.dump());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> DataSetWriter::open_data_set() {
@@ -91,6 +112,8 @@ Result<json> DataSetWriter::complete_import(const json& description) {
       existing_description_.value("inputs", json()) == description.at("inputs") &&
       existing_description_.value(json::json_pointer("/initial_date/reading"), "") ==
           description.value(json::json_pointer("/initial_date/reading"), "");
+  if (has_same_inputs && !options_.is_temporary)
+    RETURN_IF_ERROR(check_dry_fractions(options_.name, existing_description_, description));
   json content{{"description", has_same_inputs ? existing_description_ : description}};
   for (const auto& [digest, size_bytes] : sizes_bytes_)
     content["blobs"].push_back(format_blob(digest, size_bytes));

@@ -49,36 +49,77 @@ bool has_annual_stride(const std::string& argument) {
   return fields.size() == 4 || fields[3] != fields[4];
 }
 
-// `words` are a command of ncra, whose last file is its output.
-bool has_even_year_count(const std::vector<std::string>& words) {
-  static const std::regex kYearPattern("(?:^|[^0-9])((?:18|19|2[0-2])[0-9]{2})");
-  std::vector<std::string> paths;
+// The dimensions of NCO's hyperslab options in `commands`.
+std::vector<std::string> list_selected_dimensions(const std::string& commands) {
+  static const std::regex kOptionPattern(R"( (?:-d|--dmn|--dimension)[ ="']{0,4}([^\s,]{0,256}))");
+  std::vector<std::string> names;
+  for (std::sregex_iterator match(commands.begin(), commands.end(), kOptionPattern), end;
+       match != end; ++match) {
+    names.push_back(match->str(1));
+  }
+  return names;
+}
+
+struct CommandPaths {
+  std::vector<std::string> inputs;
+  std::string output;
+};
+
+// `words` are a command of NCO or CDO. Without an output option, the last file is the output.
+CommandPaths parse_command_paths(const std::vector<std::string>& words) {
+  CommandPaths paths;
+  bool is_output = false;
   for (const std::string& word : words) {
-    if (word.size() < 1000 && contains_any(word, {".nc", ".cdf"})) paths.push_back(word);
+    const std::string option = word.substr(0, word.find('='));
+    const bool is_output_option = is_one_of(option, {"-o", "--output", "--fl_out"});
+    if (is_output_option && option != word) {
+      paths.output = word.substr(option.size() + 1);
+    } else if (std::exchange(is_output, is_output_option)) {
+      paths.output = word;
+    } else if (word.size() < 1000 && contains_any(word, {".nc", ".cdf"})) {
+      paths.inputs.push_back(word);
+    }
   }
-  const auto output_option = std::ranges::find(words, "-o");
-  if (output_option != words.end() && output_option + 1 != words.end()) {
-    std::erase(paths, output_option[1]);
-  } else if (!paths.empty()) {
-    paths.pop_back();
+  if (paths.output.empty() && !paths.inputs.empty()) {
+    paths.output = paths.inputs.back();
+    paths.inputs.pop_back();
   }
+  return paths;
+}
+
+// Whether `paths` repeat in years whose mean is no integer, which moves the mean of their stamps
+// to another time of year.
+bool has_fractional_mean_year(const std::vector<std::string>& paths) {
+  static const std::regex kYearPattern("(?:^|[^0-9])((?:18|19|2[0-2])[0-9]{2})");
+  static const std::regex kDateAndTimePattern(
+      "[0-9]{4}[-_.]?[01][0-9][-_.]?[0-3][0-9][-_.T][0-9]{2}[0-5][05]$");
+  struct YearField {
+    std::map<int, std::set<std::string>> patterns_by_year;
+    bool is_time_of_day = true;  // As in t_20190115_1800.nc.
+  };
   // By the index of a year among those of its path, because another may be a constant version.
-  std::map<size_t, std::map<std::string, std::set<std::string>>> patterns;
+  std::map<size_t, YearField> fields;
   for (const std::string& path : paths) {
     size_t index = 0;
     for (std::sregex_iterator match(path.begin(), path.end(), kYearPattern), end; match != end;
          ++match) {
       const std::string year = match->str(1);
-      patterns[index++][year].insert(boost::replace_all_copy(path, year, ""));
+      YearField& field = fields[index++];
+      field.patterns_by_year[std::stoi(year)].insert(boost::replace_all_copy(path, year, ""));
+      field.is_time_of_day &=
+          std::regex_search(path.begin(), (*match)[1].second, kDateAndTimePattern);
     }
   }
-  return std::ranges::any_of(patterns, [](const auto& entry) {
-    const auto& patterns_by_year = entry.second;
-    return patterns_by_year.size() % 2 == 0 &&
-           std::ranges::all_of(patterns_by_year, [&](const auto& year) {
-             return year.second.size() == patterns_by_year.begin()->second.size() &&
-                    *year.second.begin() == *patterns_by_year.begin()->second.begin();
-           });
+  return std::ranges::any_of(fields, [](const auto& entry) {
+    const YearField& field = entry.second;
+    const std::set<std::string>& first_patterns = field.patterns_by_year.begin()->second;
+    size_t year_sum = 0;
+    for (const auto& [year, patterns] : field.patterns_by_year) {
+      if (patterns.size() != first_patterns.size() || *patterns.begin() != *first_patterns.begin())
+        return false;
+      year_sum += year;
+    }
+    return !field.is_time_of_day && year_sum % field.patterns_by_year.size() != 0;
   });
 }
 
@@ -127,24 +168,38 @@ bool has_history_of(const Variable& variable, std::initializer_list<std::string_
   return contains_any(read_history(variable), names);
 }
 
+bool has_time_selection(const Variable& variable) {
+  return std::ranges::any_of(
+      list_selected_dimensions(read_history(variable)), [&](const std::string& name) {
+        return std::ranges::count(variable.get_dimensions(), name, &Dimension::name) == 0;
+      });
+}
+
 RecordAveraging identify_record_averaging(const Variable& variable) {
-  bool has_mean = false, has_stride = false, has_even_years = false;
+  bool has_mean = false, has_stride = false, has_fractional_year = false;
+  std::set<std::string> averaged_paths;  // The files whose records were all averaged.
   // The history starts with the latest command, so a selection follows the mean of its result.
   for (const std::string& line : split_text(read_history(variable), "\n")) {
     if (!has_mean && contains_any(line, {"settaxis", "time=array("})) break;
-    bool is_ncwa = false;
+    bool is_ncwa = false, is_mean = false, is_concatenation = false;
     const std::vector<std::string> words = split_text(line, " \t\"'");
     for (const std::string& word : words) {
       const std::string name = word.substr(word.rfind('/') + 1);
       is_ncwa |= name == "ncwa";
-      has_mean |= name == "ncra" || (is_ncwa && !name.ends_with(".nc") &&
-                                     contains_any(normalize_spelling(name), {"time"}));
-      has_even_years |= name == "ncra" && has_even_year_count(words);
+      is_concatenation |= is_one_of(name, {"ncrcat", "mergetime", "-mergetime", "cat", "-cat"});
+      is_mean |= name == "ncra" || (is_ncwa && !name.ends_with(".nc") &&
+                                    contains_any(normalize_spelling(name), {"time"}));
+      has_mean |= is_mean;
       has_stride |= has_mean && has_annual_stride(word);
     }
+    const CommandPaths paths = parse_command_paths(words);
+    if (is_mean || (is_concatenation && averaged_paths.contains(paths.output)))
+      has_fractional_year |= has_fractional_mean_year(paths.inputs);
+    if (is_mean && list_selected_dimensions(line).empty())
+      averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
   }
   if (has_stride) return RecordAveraging::kStrided;
-  if (has_even_years) return RecordAveraging::kEvenYearCount;
+  if (has_fractional_year) return RecordAveraging::kFractionalYear;
   return has_mean ? RecordAveraging::kUnstrided : RecordAveraging::kNone;
 }
 

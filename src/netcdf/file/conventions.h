@@ -13,9 +13,9 @@ namespace parareal::netcdf {
 enum class TimeMethod { kUndeclared, kInstant, kStatistic };
 
 // Whether NCO has averaged records, and with them their stamps and bounds. A stride of a year
-// selects, for example, all Januaries. With kEvenYearCount, the names of the averaged files repeat
-// in an even number of years.
-enum class RecordAveraging { kNone, kUnstrided, kEvenYearCount, kStrided };
+// selects, for example, all Januaries. With kFractionalYear, the names of the averaged files repeat
+// in years whose mean is no integer.
+enum class RecordAveraging { kNone, kUnstrided, kFractionalYear, kStrided };
 
 struct Direction {
   double sign;         // 1 if values are positive down, and -1 if up.
@@ -32,6 +32,10 @@ std::string find_climatology_attribute(const Variable& variable, const Variable&
 
 // A history may be incomplete or describe another variable, so use it only to refuse a file.
 bool has_history_of(const Variable& variable, std::initializer_list<std::string_view> names);
+
+// Whether NCO may have selected times of a `variable` whose time is now a scalar: its history has a
+// hyperslab of a dimension that it no longer has.
+bool has_time_selection(const Variable& variable);
 
 RecordAveraging identify_record_averaging(const Variable& variable);
 // Returns the evidence that `variable` may not be ERA5's monthly product, but a mean or sum that a

@@ -198,7 +198,7 @@ bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) 
   }
   // Both keys are true of a mean over whole years.
   return averaging == RecordAveraging::kStrided ||
-         (averaging == RecordAveraging::kEvenYearCount &&
+         (averaging == RecordAveraging::kFractionalYear &&
           field.options.time_reading != TimeReading::kYear &&
           field.options.time_reading != TimeReading::kStampAtCentre);
 }
@@ -208,7 +208,7 @@ bool is_mean_of_cycle(const OceanField& field, const RecordTimes& times) {
   const RecordTime& record = times.records.front();
   const double month = times.calendar.convert_to_month_number(record.stamp);
   return record.method == TimeMethod::kStatistic && std::abs(std::remainder(month - 6, 12)) < 0.1 &&
-         !has_history_of(field.source.get_variable(), {" -d", " --dmn", " --dimension"});
+         !has_time_selection(field.source.get_variable());
 }
 
 InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index,
@@ -227,7 +227,7 @@ InputResult<Decision> locate_initial_record(const OceanField& field, size_t reco
   if (may_have_shifted_stamps(field, *times)) {
     return request_date({ErrorCode::kInvalidArgument,
                          "the history has a mean by ncra or ncwa, which also averages the stamps: "
-                         "that of an even number of years lies half a year from its records"});
+                         "that of several years can lie in another month than its records"});
   }
   const std::string stamp = format_start_date(times->calendar, times->records[index].stamp);
   const KeyChoice stamp_choice = {"model", "start_date", fmt::format("\"{}\"", stamp),

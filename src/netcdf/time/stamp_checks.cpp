@@ -12,16 +12,23 @@ namespace parareal::netcdf {
 namespace {
 
 constexpr double kMinSparseRatio = 1.6;
-// At an end of a series. Twice the median spacing is what absent records commonly leave.
-constexpr double kMinOtherProductRatio = 2.5;
 // Just under a day, a month and a year.
 constexpr std::array kCalendarPeriodsDays = {0.99, 27.0, 330.0};
 
+bool are_months_consecutive(const Calendar& calendar, std::span<const double> stamps) {
+  return std::ranges::adjacent_find(stamps, [&](double earlier, double later) {
+           return std::floor(calendar.convert_to_month_number(later)) !=
+                  std::floor(calendar.convert_to_month_number(earlier)) + 1;
+         }) == stamps.end();
+}
+
 // Whether the spacing of monthly `stamps` follows the lengths of their months. Leap days displace
-// them by up to 0.75 days, and a shift by half a year by over 2.
+// them by up to 0.75 days. A shift by half a year leaves about half of them over 2 days from the
+// others, whereas a partial month displaces only its own stamp, and within its month.
 bool follows_month_lengths(const Calendar& calendar, std::span<const double> stamps) {
   constexpr double kMaxSpreadDays = 1.4;
   const double first_month = calendar.convert_to_month_number(stamps.front());
+  const size_t max_outlier_count = are_months_consecutive(calendar, stamps) ? stamps.size() / 6 : 0;
   return std::ranges::any_of(std::array{0.0, 0.5}, [&](double position) {
     std::vector<double> offsets_days;
     for (const double stamp : stamps) {
@@ -29,8 +36,12 @@ bool follows_month_lengths(const Calendar& calendar, std::span<const double> sta
                            std::round(calendar.convert_to_month_number(stamp) - first_month);
       offsets_days.push_back(stamp - calendar.convert_from_month_number(month));
     }
-    const auto [minimum, maximum] = std::ranges::minmax(offsets_days);
-    return maximum - minimum < kMaxSpreadDays;
+    std::ranges::sort(offsets_days);
+    for (size_t first = 0; first <= max_outlier_count; ++first) {
+      const size_t last = first + stamps.size() - max_outlier_count - 1;
+      if (offsets_days[last] - offsets_days[first] < kMaxSpreadDays) return true;
+    }
+    return false;
   });
 }
 
@@ -78,8 +89,8 @@ std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
                                ? run_length > 1 || do_methods_differ ||
                                      (is_at_end && median_days < kCalendarPeriodsDays.front())
                                : run_length > 2 && do_methods_differ;
-    const bool may_be_longer =
-        run_length > 2 && is_at_end && spacing_days > kMinOtherProductRatio * median_days;
+    // A series may continue with longer records, as a forecast does.
+    const bool may_be_longer = run_length > 2 && is_at_end;
     if (!is_longer && !may_be_longer) continue;
     const double span_days = stamps[std::min(stamp_index + 1, std::ssize(stamps) - 1)] -
                              stamps[std::max<int64_t>(stamp_index - 1, 0)];

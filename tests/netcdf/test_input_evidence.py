@@ -1,0 +1,141 @@
+"""Uneven stamps, the commands in a history, and the keys of a repeated import."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+from support.harness import Client, Cluster, write_job
+from support.netcdf_files import (
+    STILL_LAYER,
+    CommandSolver,
+    make_dataset,
+    make_input,
+    make_records,
+    read_flux,
+    read_initial_state,
+    write_flux,
+)
+
+HOUR = np.timedelta64(1, "h")
+
+
+def read_start_date(directory: Path, dataset: xarray.Dataset, **keys: object) -> str:
+    """Returns the date of step 0, or the refusal."""
+    path = directory / "input.nc"
+    dataset.to_netcdf(path)
+    model = {"dt_s": 1, "inputs": {"initial_temperature": make_input(**keys)}}
+    job_path = write_job(directory / "job.toml", steps=1, slices=1, model=model)
+    process = Client().run("inputs", job_path, exit_code=None)
+    if process.returncode == 2:
+        return process.stdout + process.stderr
+    return str(read_initial_state(directory, dataset, keys)[0].time.values[0])[:10]
+
+
+@pytest.mark.parametrize("spacing_hours", [3, 6])
+def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_hours: int) -> None:
+    solver = CommandSolver(tmp_path)
+    hours = np.r_[1:49, 50:81:2] * spacing_hours
+    stamps = np.datetime64("2019-01-01") + hours * HOUR
+    lengths = np.diff(hours, prepend=0)
+    date = str(stamps[-8])[:10]
+
+    def write_energy(bounds: list[np.ndarray] | None) -> dict[str, object]:
+        attributes = {"units": "J m-2", "positive": "down", "cell_methods": "time: sum"}
+        dataset = make_records(stamps, 360000 * lengths, bounds, **attributes)
+        keys = {} if bounds else {"time_stamp": "end"}
+        return write_flux(solver, dataset, period_s="interval", max_gap_days=1, **keys)
+
+    model = STILL_LAYER | {"start_date": date, "inputs": write_energy(None)}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+    process = Client().run("inputs", job_path, exit_code=2)
+    assert "most have a spacing" in process.stdout + process.stderr
+    inputs = write_energy([stamps - lengths * HOUR, stamps])
+    assert read_flux(solver, inputs, date)[0] == pytest.approx(100)
+
+
+@pytest.mark.parametrize(
+    ("stamp", "history"),
+    [
+        ("2002-05-17", "ncra t_200101.nc t_200201.nc t_200401.nc input.nc"),
+        ("2001-07-17", "ncra all.nc input.nc\nncrcat t_200101.nc t_200201.nc all.nc"),
+        ("2001-07-17", "ncwa -a time all.nc in.nc\ncdo mergetime t_200101.nc t_200201.nc all.nc"),
+        ("2001-07-17", "ncra --output=input.nc t_200101.nc t_200201.nc"),
+        ("2000-07-17", "ncra v20200101_2000.nc v20200101_2001.nc input.nc"),
+    ],
+)
+def test_mean_of_januaries_in_another_month_needs_start_date(
+    tmp_path: Path, stamp: str, history: str
+) -> None:
+    dataset = make_records([stamp], [10]).assign_attrs(history=history)
+    assert "start_date" in read_start_date(tmp_path, dataset, convention="monthly-means")
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        "ncra t_200101.nc t_200301.nc input.nc",
+        "ncra --output=input.nc t_200101.nc t_200201.nc t_200301.nc",
+        "ncra -d time,365,395 all.nc input.nc\nncrcat t_2001.nc t_2002.nc all.nc",
+        "ncra t_20020116_1800.nc t_20020116_2100.nc input.nc",
+        "ncra t_2002-01-16T1800.nc t_2002-01-16T1900.nc t_2002-01-16T2100.nc input.nc",
+    ],
+)
+def test_mean_in_its_own_month_dates_the_initial_state(tmp_path: Path, history: str) -> None:
+    dataset = make_records(["2002-01-16"], [10]).assign_attrs(history=history)
+    assert read_start_date(tmp_path, dataset, convention="monthly-means") == "2002-01-16"
+
+
+@pytest.mark.parametrize("absent_day_counts", [(0, 10), (20, 0), (12, 25)])
+def test_partial_months_keep_the_initial_date(
+    tmp_path: Path, absent_day_counts: tuple[int, int]
+) -> None:
+    limits = np.arange("2001-01", "2002-04", dtype="datetime64[M]").astype("datetime64[h]")
+    limits[0] += 24 * absent_day_counts[0] * HOUR
+    limits[-1] -= 24 * absent_day_counts[1] * HOUR
+    stamps = limits[:-1] + np.diff(limits) // 2
+    dataset = make_records(stamps, [10] * 14).assign_attrs(history="ncra days.nc month.nc")
+    date = read_start_date(tmp_path, dataset, time_index=2, convention="monthly-means")
+    assert date == "2001-03-16"
+
+
+@pytest.mark.parametrize("month_count", [14, 24, 37, 48, 70])
+@pytest.mark.parametrize("first_year", [2000, 2003])
+def test_shifted_months_do_not_count_as_partial(
+    tmp_path: Path, first_year: int, month_count: int
+) -> None:
+    months = np.datetime64(f"{first_year}-01") + np.arange(month_count + 1)
+    limits_h = months.astype("datetime64[h]").astype(np.int64)
+    centres_h = (limits_h[:-1] + limits_h[1:]) // 2
+    stamps = [np.datetime64(int(centres_h[index::12].mean()), "h") for index in range(12)]
+    dataset = make_records(stamps, [10] * 12).assign_attrs(history="ncra years.nc month.nc")
+    outcome = read_start_date(tmp_path, dataset, time_index=0, convention="monthly-means")
+    assert "start_date" in outcome
+
+
+@pytest.mark.parametrize("option", ["-d ", "-d", "--dmn=", "--dimension "])
+def test_only_a_selection_of_times_dates_an_annual_mean(tmp_path: Path, option: str) -> None:
+    attributes = {"units": "days since 0001-01-01", "calendar": "noleap", "modulo": " "}
+    dataset = make_dataset(10).assign(time=((), 182.6, attributes))
+    dataset.thetao.attrs["cell_methods"] = "time: mean"
+    history = f"ncwa -a time region.nc input.nc\nncks {option}lat,40.,41. globe.nc region.nc"
+    assert read_start_date(tmp_path, dataset.assign_attrs(history=history)) == "0001-01-01"
+    history += f"\nncks -d lon,0,9 {option}time,5,6 months.nc globe.nc"
+    assert "start_date" in read_start_date(tmp_path, dataset.assign_attrs(history=history))
+
+
+def test_repeated_import_refuses_another_max_dry_fraction(cluster: Cluster, tmp_path: Path) -> None:
+    make_dataset(10).to_netcdf(tmp_path / "input.nc")
+
+    def import_state(name: str, exit_code: int | None = 0, **keys: object) -> str:
+        model = {"dt_s": 1, "inputs": {"initial_temperature": make_input(**keys)}}
+        job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+        process = cluster.run("input", "import", job_path, "--name", name, exit_code=exit_code)
+        return process.stderr if process.returncode else ""
+
+    import_state("default-fraction")
+    assert "no max_dry_fraction" in import_state("default-fraction", None, max_dry_fraction=0.5)
+    import_state("default-fraction")
+    for _ in range(2):
+        import_state("own-fraction", max_dry_fraction=0.5)
+    assert "max_dry_fraction=0.5" in import_state("own-fraction", None, max_dry_fraction=0.1)
