@@ -6,10 +6,10 @@
 
 **Cause.** The fix of input-233 took one displaced stamp for a shift of all by half a year.
 
-**Fix.** If the stamps lie in consecutive months, a sixth of them may be displaced. A shift by half a year displaces about half of them, and a shift
-of single months breaks the sequence.
+**Fix.** If the stamps lie in consecutive months, a sixth of them may be displaced, unless they fit as well after a shift by half a year.
 
-**Rejected.** Outliers without the sequence: a climatology in which only January has an even number of years would start in July.
+**Rejected.** Outliers without the sequence: a climatology in which only January has an even number of years would start in July. Outliers without
+the comparison: leap days let up to 10 of 12 shifted stamps fit.
 
 **Cost.** A file with more partial months, or with both a partial and an absent month, still needs `start_date`.
 

@@ -12,6 +12,7 @@ namespace parareal::netcdf {
 namespace {
 
 constexpr double kMinSparseRatio = 1.6;
+constexpr double kHalfYearDays = 182.625;
 // Just under a day, a month and a year.
 constexpr std::array kCalendarPeriodsDays = {0.99, 27.0, 330.0};
 
@@ -23,12 +24,11 @@ bool are_months_consecutive(const Calendar& calendar, std::span<const double> st
 }
 
 // Whether the spacing of monthly `stamps` follows the lengths of their months. Leap days displace
-// them by up to 0.75 days. A shift by half a year leaves about half of them over 2 days from the
-// others, whereas a partial month displaces only its own stamp, and within its month.
-bool follows_month_lengths(const Calendar& calendar, std::span<const double> stamps) {
+// them by up to 0.75 days, and a shift by half a year by over 2.
+bool follows_month_lengths(const Calendar& calendar, std::span<const double> stamps,
+                           size_t max_outlier_count) {
   constexpr double kMaxSpreadDays = 1.4;
   const double first_month = calendar.convert_to_month_number(stamps.front());
-  const size_t max_outlier_count = are_months_consecutive(calendar, stamps) ? stamps.size() / 6 : 0;
   return std::ranges::any_of(std::array{0.0, 0.5}, [&](double position) {
     std::vector<double> offsets_days;
     for (const double stamp : stamps) {
@@ -109,7 +109,14 @@ std::optional<bool> are_stamps_in_own_months(const RecordTimes& times) {
     return std::abs(later - earlier - spacing_days) > 0.1;
   };
   if (std::ranges::adjacent_find(stamps, is_unequal) == stamps.end()) return std::nullopt;
-  return follows_month_lengths(times.calendar, stamps);
+  if (follows_month_lengths(times.calendar, stamps, /*max_outlier_count=*/0)) return true;
+  // A partial month displaces only its own stamp, and within its month.
+  const size_t max_outlier_count = stamps.size() / 6;
+  std::vector<double> shifted_stamps = stamps;
+  for (double& stamp : shifted_stamps) stamp += kHalfYearDays;
+  return are_months_consecutive(times.calendar, stamps) &&
+         follows_month_lengths(times.calendar, stamps, max_outlier_count) &&
+         !follows_month_lengths(times.calendar, shifted_stamps, max_outlier_count);
 }
 
 Result<void> check_averaged_stamps(const RecordTimes& times, bool is_annual) {
