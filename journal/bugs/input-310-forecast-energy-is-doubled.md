@@ -11,7 +11,7 @@ the median spacing is refused. Bounds, centred stamps and a calendar `convention
 
 **Rejected.** Dividing each energy by the distance to its previous stamp: that halves the flux if records are really absent.
 
-**Cost.** A series that lacks every second record at one of its ends needs one of those statements. One or two longer records at an end, or longer
-ones in the middle, still count as records between gaps, which needs `max_gap_days`.
+**Cost.** A series that lacks every second record at one of its ends cannot use `time_stamp = "start"` or `"end"` without bounds. One or two longer
+records at an end, or longer ones in the middle, still count as records between gaps, which needs `max_gap_days`.
 
 **Test.** `test_energy_of_longer_forecast_steps_is_not_doubled` in `tests/netcdf/test_input_evidence.py`.

@@ -7,6 +7,7 @@
 **Cause.** The fix of input-233 took one displaced stamp for a shift of all by half a year.
 
 **Fix.** If the stamps lie in consecutive months, a sixth of them may be displaced, unless they fit as well after a shift by half a year.
+Two stamps within 3 days show that some months were shifted.
 
 **Rejected.** Outliers without the sequence: a climatology in which only January has an even number of years would start in July. Outliers without
 the comparison: leap days let up to 10 of 12 shifted stamps fit.

@@ -61,7 +61,7 @@ def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_
         ("2001-07-17", "ncra all.nc input.nc\nncrcat t_200101.nc t_200201.nc all.nc"),
         ("2001-07-17", "ncwa -a time all.nc in.nc\ncdo mergetime t_200101.nc t_200201.nc all.nc"),
         ("2001-07-17", "ncra --output=input.nc t_200101.nc t_200201.nc"),
-        ("2000-07-17", "ncra v20200101_2000.nc v20200101_2001.nc input.nc"),
+        ("2000-07-17", "ncra v20200315_2000.nc v20200315_2001.nc input.nc"),
     ],
 )
 def test_mean_of_januaries_in_another_month_needs_start_date(

@@ -23,6 +23,8 @@ constexpr double kMaxInstantSpacingDays = 3 * kHourDays;
 constexpr double kMiddayToleranceDays = kHourDays;
 constexpr double kMidmonthToleranceDays = 1.5;
 constexpr double kCycleMidmonthToleranceDays = 6;
+// Twice the median spacing is what absent records commonly leave.
+constexpr double kMaxGapRatio = 2.5;
 
 class TimeRules {
  public:
@@ -51,6 +53,11 @@ class TimeRules {
     }
     for (const SparseRecord& sparse : sparse_records_) {
       const RecordTime& record = times_.records[sparse.index];
+      // The rules below take stamps only for centres, which needs no length.
+      if (sparse.may_adjoin_gaps &&
+          sparse.spacing_days <= kMaxGapRatio * locator_.get_spacing_days()) {
+        continue;
+      }
       // The first and last sparse record may lie closer to the shorter ones.
       if (is_unambiguous(record, sparse.spacing_days) ||
           is_unambiguous(record, sparse.longer_gap_days)) {

@@ -109,6 +109,9 @@ std::optional<bool> are_stamps_in_own_months(const RecordTimes& times) {
     return std::abs(later - earlier - spacing_days) > 0.1;
   };
   if (std::ranges::adjacent_find(stamps, is_unequal) == stamps.end()) return std::nullopt;
+  // A shift of only some months puts their stamps beside those of others.
+  const auto are_close = [](double earlier, double later) { return later - earlier < 3; };
+  if (std::ranges::adjacent_find(stamps, are_close) != stamps.end()) return false;
   if (follows_month_lengths(times.calendar, stamps, /*max_outlier_count=*/0)) return true;
   // A partial month displaces only its own stamp, and within its month.
   const size_t max_outlier_count = stamps.size() / 6;
