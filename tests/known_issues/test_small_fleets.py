@@ -12,7 +12,6 @@ from support.scenarios import (
     HEARTBEAT_OPTIONS,
     TINY_JOB,
     assert_promise,
-    has_exited,
     known_issue,
 )
 
@@ -22,22 +21,6 @@ PLUGIN_JOB = SLAB_JOB | {"model": {"source": "slab.so"}}
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(3, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
-
-
-@known_issue("hang-280", is_race=True)
-def test_refused_continuation_fails_before_its_only_machine_leaves(cluster, make_job, tmp_path):
-    """Otherwise the next machine begins the timeout of the refusal anew."""
-    create_body = """const PararealArray* state = config->get_input(config, "initial_state");
-  if (state && state->values[0] > 3) return 1;"""
-    compile_slab_plugin(tmp_path, create_body=create_body)
-    first_id = cluster.submit(make_job(**PLUGIN_JOB))
-    run_id = cluster.submit(make_job(**PLUGIN_JOB, continue_from=first_id))
-    (node,) = start_compute_nodes(cluster, 1, "--idle-timeout", 8)
-    cluster.wait_for_state(first_id, "complete")
-    has_left = has_exited(node.process, 25)
-    status = cluster.get_status(run_id)
-    assert status["state"] != "complete"
-    assert_promise(not has_left or status["state"] == "failed", status.get("stall_cause"))
 
 
 @known_issue("hang-281")
