@@ -128,10 +128,16 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
   RETURN_IF_ERROR(create_directories_durably(directory));
   Result<LaunchFiles> files =
       run_launch({steps.first_step_index, end_step, nullptr, directory, ""});
-  // Release 0.5.0 has stored only kinds.
+  if (!files || slice_index == 0) return files;
+  // Release 0.5.0 has stored only kinds. Without them, the evidence begins with the first whole new
+  // slice that leaves a restart file unwritten.
   const restart::CheckedScope& scope = history.checked_scope;
-  if (!files || slice_index == 0 || (scope.evidence.empty() && scope.output_kinds.empty()))
+  if (scope.evidence.empty() && scope.output_kinds.empty() &&
+      (history.is_saved || end_step != options.boundary_steps[slice_index + 1] ||
+       (files->dropped_names.empty() &&
+        std::ranges::none_of(files->state, &LaunchFile::is_carried)))) {
     return files;
+  }
   first_state = history.initial_state;
   const Result<std::string> evidence =
       restart::check_later_slice(context, slice_index, end_step, *files, scope);

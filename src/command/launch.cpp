@@ -147,15 +147,13 @@ Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& change
       replaced_names, {staged_files_.state_names.begin(), staged_files_.state_names.end()});
   for (const std::string& read_name : staged_files_.state_names) {
     const std::optional<std::string> name = end_state_names_.find_written_name(read_name);
-    if (!name || replaced_names.contains(read_name) || written_names.contains(read_name) ||
-        has_later_version(read_name, steps_, created_names)) {
-      continue;
-    }
+    if (!name || replaced_names.contains(read_name) || written_names.contains(read_name)) continue;
     // Dropping such a file would return it to its initial version.
     std::error_code error;
     const bool has_initial_version = exists(image_.model_directory / read_name, error);
-    if (!has_initial_version &&
-        (!keeps_unwritten_files_ || superseded_masks.contains(restart::mask_numbers(read_name)))) {
+    if (has_later_version(read_name, steps_, created_names) ||
+        (!has_initial_version && (!keeps_unwritten_files_ ||
+                                  superseded_masks.contains(restart::mask_numbers(read_name))))) {
       if (changes.contains(read_name)) dropped_names_.push_back(*name);
     } else if (changes.erase(read_name) > 0) {
       state_files_.push_back({{*name, get_work_directory() / read_name},

@@ -39,6 +39,10 @@ class RestartEvidence {
 
   // Records the launch from whose state the next one starts. add_slice and add_comparison judge it.
   void set_start_state(const LaunchFiles& files);
+  // Whether any recorded state has kept or dropped a file that its launch had not written.
+  bool has_unwritten_files() const {
+    return !start_state_keys_.empty() || !compared_state_keys_.empty();
+  }
 
  private:
   // Returns a kind whose first output differs from the preceding slice's last, or an empty string.

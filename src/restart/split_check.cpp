@@ -110,6 +110,29 @@ class SplitChecker {
     return find_difference(slices, whole.launches.front());
   }
 
+  // A model may read a kept file, or miss a dropped one, at any later step. So this compares the
+  // run's final `state` with that of one launch of all its steps.
+  Result<void> check_final_state(std::span<const LaunchFile> state) {
+    Result<LaunchFiles> whole = run_launch(boundaries_.front(), boundaries_.back(), nullptr, "");
+    RETURN_IF_ERROR(whole);
+    // One launch also leaves the files that the slices have dropped.
+    std::erase_if(whole->state, [&](const LaunchFile& file) {
+      return std::ranges::find(state, file.name, &LaunchFile::name) == state.end();
+    });
+    const Result<std::string> difference =
+        inspector_.compare_files(Request::OPERATION_COMPARE_STATES, scratch_directory_, state,
+                                 whole->state, options_.launch_dependent_variables);
+    RETURN_IF_ERROR(difference);
+    if (difference->empty()) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "restarting changes the model's state: steps {} to {} in {} slices differ from one launch: "
+        "{}. The whole run was checked because a launch has not rewritten a restart file of its "
+        "start state, so earlier slices may be wrong too. Name each restart file that the model "
+        "reads in model.state, with a placeholder for its time",
+        boundaries_.front(), boundaries_.back(), boundaries_.size() - 1, *difference);
+  }
+
  private:
   static void remove_files(std::span<const LaunchFile> files) {
     std::error_code error;
@@ -250,15 +273,17 @@ class SplitChecker {
   enum class RestartOutcome { kExact, kInexact, kUnknown };
 
   // Repeats the steps of `split` with one restart at `step`, at which the model may be unable to
-  // stop.
+  // stop, and its templates may have no valid value.
   Result<RestartOutcome> probe_restart(const LaunchChain& split, const LaunchFiles& whole,
                                        int64_t step) {
     if (step >= split.steps.back()) return RestartOutcome::kUnknown;
     LaunchChain parts{{boundaries_[0]}, ""};
     for (const int64_t end_step : {step, split.steps.back()}) {
       const Result<void> outcome = extend_chain(parts, end_step);
-      if (!outcome && outcome.error().code == ErrorCode::kModelFailure)
+      if (!outcome && (outcome.error().code == ErrorCode::kModelFailure ||
+                       outcome.error().code == ErrorCode::kInvalidArgument)) {
         return RestartOutcome::kUnknown;
+      }
       RETURN_IF_ERROR(outcome);
     }
     const Result<std::string> refusal = find_difference(parts, whole);
@@ -478,9 +503,10 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   const int64_t start_step = context.options.boundary_steps[slice_index];
   const Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
   RETURN_IF_ERROR(gap);
+  SplitChecker checker(context);
   if (!gap->empty()) {
     const Result<std::string> refusal =
-        SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
+        checker.compare_with_predecessor(slice_index, end_step, files);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
@@ -488,6 +514,8 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
     }
     evidence.add_comparison({&start_step, 1}, files.outputs);
   }
+  if (end_step == context.options.boundary_steps.back() && evidence.has_unwritten_files())
+    RETURN_IF_ERROR(checker.check_final_state(files.state));
   evidence.set_start_state(files);
   return evidence.serialize();
 }

@@ -51,7 +51,8 @@ Result<SplitCheckResult> check_split(const SplitCheckContext& context);
 
 // Likewise for a later slice, or its steps up to `end_step`, which has written `files` under the
 // scratch directory. If `scope` does not cover them, repeats the slice and its predecessor as one
-// launch. Returns the new evidence.
+// launch. If a start state has kept or dropped an unwritten file, the last slice also repeats the
+// whole run as one launch. Returns the new evidence.
 Result<std::string> check_later_slice(const SplitCheckContext& context, int slice_index,
                                       int64_t end_step, const LaunchFiles& files,
                                       const CheckedScope& scope);

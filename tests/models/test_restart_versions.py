@@ -8,7 +8,7 @@ import netCDF4
 import pytest
 from support.command_models import read_files, write_command_job
 from support.harness import Cluster
-from support.shell_models import run_serial, write_job
+from support.shell_models import continue_pentad_model, run_serial, write_job
 
 # Opens the first match of its pattern, and counts the steps.
 FIRST_MATCH_SCRIPT = """total=0
@@ -139,3 +139,8 @@ done; echo $2 > restart.txt"""
     assert status["state"] == expected_state
     if expected_state == "failed":
         assert "inside a month" in status["error"]["message"]
+
+
+def test_template_that_relies_on_step_multiple_is_continued_inside_a_month(tmp_path: Path) -> None:
+    exit_code, error = continue_pentad_model(tmp_path, 10, "{{step_count/5:d}}")
+    assert exit_code == 0, error
