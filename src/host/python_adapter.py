@@ -355,15 +355,24 @@ class Tile:
         return padded
 
     def compute_max(self, array: ArrayLike) -> float:
-        """Returns the largest unmasked value in the arrays of all tiles, or NaN if one has it."""
-        if type(array) is not np.ndarray and checks_arrays:
-            ma: Any = np.ma
-            array = ma.asarray(array, np.float64).filled(-math.inf)
-        maximum = float(np.array([np.max(array) + 0.0], np.float64)[0])
+        """Returns the largest unmasked value in the arrays of all tiles.
+
+        That is NaN if one has a NaN, or if all values are masked.
+        """
+        if not isinstance(array, np.ndarray):
+            array = convert_array(array, "the array of tile.compute_max")
+        maximum = np.max(array)
         # The XOR orders negative numbers as integers, so a NaN or a zero must not have a sign.
-        bits = np.array([math.nan if math.isnan(maximum) else maximum]).view(np.int64)
+        # The NaN with all bits set is then below every number.
+        if maximum is np.ma.masked:
+            bits = np.array([-1], np.int64)
+        else:
+            bits = np.array([math.nan if math.isnan(maximum) else maximum + 0.0], np.float64).view(
+                np.int64
+            )
         bits = self._reduce_integers(REDUCE_MAX, bits ^ (bits >> 63 & 2**63 - 1))
-        return float((bits ^ (bits >> 63 & 2**63 - 1)).view(np.float64)[0])
+        result = float((bits ^ (bits >> 63 & 2**63 - 1)).view(np.float64)[0])
+        return math.nan if math.isnan(result) else result
 
     def sum_integers(self, array: ArrayLike) -> int:
         """Returns the sum of the integer arrays of all tiles, modulo 2**64."""

@@ -77,7 +77,7 @@ def test_masked_value_never_becomes_a_number(adapter: ModuleType) -> None:
             function(MASKED_VALUES)
         function(np.ma.array([1.0, 2.0], mask=False))
     assert tile.compute_max(MASKED_VALUES) == 1
-    assert tile.compute_max(np.ma.masked_all(2)) == -math.inf
+    assert math.isnan(tile.compute_max(np.ma.masked_all(2)))
 
 
 @pytest.mark.parametrize("nan", [math.nan, -math.nan])
@@ -87,6 +87,14 @@ def test_nan_outranks_the_maximum_of_another_tile(adapter: ModuleType, nan: floa
     assert math.isnan(tile.compute_max(np.array([nan])))
     tile.compute_max(np.array([math.inf]))
     assert ranks[0] > ranks[1]
+
+
+def test_wholly_masked_tile_is_below_every_number(adapter: ModuleType) -> None:
+    tile, ranks = adapter.Tile([1]), []
+    tile._reduce_integers = lambda _, values: ranks.append(int(values[0])) or values
+    tile.compute_max(np.ma.masked_all(1))
+    assert tile.compute_max(np.array([-math.inf])) == -math.inf
+    assert ranks[0] < ranks[1]
 
 
 def test_range_beyond_an_input_is_refused(adapter: ModuleType) -> None:
