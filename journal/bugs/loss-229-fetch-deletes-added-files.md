@@ -6,6 +6,6 @@
 
 **Cause.** `outputs/` and `state/` were replaced whole. That is loss-164's mistake in other code.
 
-**Fix.** That of loss-164, which keeps added files. The tester's script passes since.
+**Fix.** That of loss-164, which keeps added files. The script that showed this bug now passes.
 
 **Test.** `tests/cli/test_destinations.py`.
