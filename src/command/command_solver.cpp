@@ -175,8 +175,11 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
     return refusal;
   }
   RETURN_IF_ERROR(archives);
-  CommandTaskOutput output =
-      make_task_output(*archives, steps.step_count + archives->check_step_count);
+  // The work is part of the certificate, which 0.5.0 may have reported without a later check.
+  const bool counts_check =
+      task.slice_index() == 0 || problem_.model().version() != kFirstCommandModelVersion;
+  CommandTaskOutput output = make_task_output(
+      *archives, steps.step_count + (counts_check ? archives->check_step_count : 0));
   const auto& [kinds, evidence] = archives->checked_scope;
   if (task.slice_index() == 0)
     output.result.mutable_checked_output_kinds()->Add(kinds.begin(), kinds.end());

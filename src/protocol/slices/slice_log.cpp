@@ -5,10 +5,18 @@
 namespace parareal {
 namespace {
 
+// What the split check has compared depends on the release, and changes no value.
+template <typename Message>
+std::string serialize_values(Message message) {
+  message.clear_checked_output_kinds();
+  message.clear_restart_evidence();
+  return message.SerializeAsString();
+}
+
 // A failure's text includes the model's output, which may have timestamps or addresses.
 bool is_same_result(const pb::TaskResult& first, const pb::TaskResult& second) {
   return (!first.failure().empty() && !second.failure().empty()) ||
-         first.SerializeAsString() == second.SerializeAsString();
+         serialize_values(first) == serialize_values(second);
 }
 
 }  // namespace
@@ -56,7 +64,7 @@ int SliceLog::count_fine_solves() const {
 void SliceLog::add_input(size_t index, const pb::SliceMessage& message) {
   const size_t count = stored_.inputs_size();
   if (index < count) {
-    has_conflict_ |= stored_.inputs(index).SerializeAsString() != message.SerializeAsString();
+    has_conflict_ |= serialize_values(stored_.inputs(index)) != serialize_values(message);
   } else if (has_final_input()) {
     has_conflict_ = true;
   } else if (index == count) {
