@@ -12,4 +12,6 @@
 
 **Cost.** The same job has another `problem_sha256` than in 0.5.0. The Python package of 0.5.0 does not recognize the new version, so its `fetch_files` refuses new runs. A stored run whose state has dropped a file of the model's directory still recomputes with an explicit error, even if the model ignored that file.
 
+The rule for unwritten files and its check have since been replaced: see wrong-350.
+
 **Test.** `LaunchTest`.

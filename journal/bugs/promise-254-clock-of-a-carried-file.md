@@ -6,7 +6,7 @@
 
 **Cause.** A file that the state had kept got the expected values of the launch's end.
 
-**Fix.** Only the launch that writes a file checks its `type` and `expected`. Most dated files now leave the state too (wrong-250).
+**Fix.** Only the launch that writes a file checks its `type` and `expected`.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A slice log compares messages and results without that evidence. A run of `model_version` `command` does not count the work of later checks. The first change alone left 5 and 8 of 8 runs failing. With both, 24 of 24 completed in three trials.
 
-**Limits.** W of such a run omits those checks. An unsaved slice 0 was not tried; by reading, it still conflicts if its check now needs other launches.
+The first slice likewise counts only the launches that the check of 0.5.0 had.
 
-**Test.** `EvidenceOfTheSplitCheckDoesNotConflict`. The count of the work has none, since it shows only against the earlier programs.
+**Cost.** W of such a run omits the added checks.
+
+**Test.** `EvidenceOfTheSplitCheckDoesNotConflict`. `CommandSolverTest` has the count of the work, for the first slice and the last.

@@ -13,6 +13,6 @@ change time are the staged ones. A state rule still needs a file with a new modi
 
 **Cost.** A wildcard over dates keeps every earlier restart, as one directory would. A stored slice that had dropped a file is recomputed with other bytes, which is an explicit error. A launch waits up to one clock tick.
 
-The rule for dated names and stored runs has since changed: see wrong-250 and loss-253.
+The rule for dated names and stored runs has since changed: see wrong-350.
 
 **Test.** `tests/models/test_launch_files.py`, which compares random models with launches in one directory.

@@ -13,4 +13,6 @@ the first restart after a file of each masked name has been kept or dropped is a
 
 **Cost.** One later comparison, usually of 4 to 6 slices. A model whose time has at most two digits and is not its step keeps the earlier files, and is refused if it opens one. One whose late `part_002` displaces `part_001` is refused if that comparison differs.
 
-**Test.** The first three tests in `tests/models/test_restart_versions.py`.
+The rule for unwritten files and its check have since been replaced: see wrong-350.
+
+**Test.** `test_model_that_opens_the_first_restart_file_needs_a_placeholder`.

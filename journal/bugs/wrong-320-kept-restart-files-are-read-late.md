@@ -13,4 +13,6 @@
 **Cost.** Such a run takes twice the work and time, and `TMPDIR` holds all outputs of that launch. A placeholder in `state.write` avoids it. This job, which 0.5.0 solved, is refused.
 The refusal comes at the end, after wrong slices may have been reported. Outputs are not part of this comparison.
 
+The rule for unwritten files and its check have since been replaced: see wrong-350.
+
 **Test.** `tests/models/test_unwritten_restart_files.py`.

@@ -10,4 +10,6 @@
 
 **Cost.** See wrong-320. A model that names its restart after its step, without a placeholder in `state.write`, now has both comparisons.
 
+The rule for unwritten files and its check have since been replaced: see wrong-350.
+
 **Test.** `tests/models/test_unwritten_restart_files.py`.

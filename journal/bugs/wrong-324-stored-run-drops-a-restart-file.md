@@ -10,4 +10,6 @@
 
 **Cost.** See wrong-320. The run is refused, and must be submitted again. A file that 0.5.0 itself dropped before the upgrade leaves no sign: only `verify --serial` can find it.
 
+The rule for unwritten files and its check have since been replaced: see wrong-350.
+
 **Test.** `CommandSolverTest`. The upgrade and the retry were also run with the programs of 0.5.0.

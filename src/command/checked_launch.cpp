@@ -121,7 +121,6 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
   for (int index = 0; index < model.state_size(); ++index)
     RETURN_IF_ERROR(check_state_rule(model, launch, index));
   LaunchFiles files;
-  files.dropped_names = launch.list_dropped_names();
   for (const StateFile& state_file : launch.list_state_files()) {
     const Result<LaunchFile> file = describe_state_file(model, launch, state_file);
     RETURN_IF_ERROR(file);

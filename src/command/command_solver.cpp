@@ -5,6 +5,8 @@
 #include "command/inspection_process.h"
 #include "common/utf8.h"
 #include "host/scratch_directory.h"
+#include "restart/carried_files.h"
+#include "restart/dropped_files.h"
 #include "scheme/model/task_execution.h"
 
 namespace parareal {
@@ -24,6 +26,11 @@ Result<BlobFile> archive_files(std::span<const LaunchFile> files, const fs::path
 Result<void> archive_slice(const LaunchFiles& files, const fs::path& state_path,
                            const fs::path& outputs_path, SliceArchives& archives) {
   const Result<BlobFile> state = archive_files(files.state, state_path);
+  if (!state && state.error().code == ErrorCode::kInvalidArgument &&
+      restart::has_carried_files(files.state)) {
+    return make_error(state.error().code, "{}. {}", state.error().message,
+                      restart::kCarriedFileRemedy);
+  }
   RETURN_IF_ERROR(state);
   archives.state = *state;
   if (files.outputs.empty()) return {};
@@ -48,6 +55,31 @@ restart::SplitCheckOptions make_split_check_options(const pb::Problem& problem) 
                                      get_step_range(problem, index).step_count);
   }
   return options;
+}
+
+// A launch that passes the run's end counts further slices of the last one's length.
+int count_overlapped_slices(std::span<const int64_t> boundary_steps,
+                            const restart::LaunchRequest& request) {
+  const int64_t end_step = boundary_steps.back();
+  const int64_t last_step_count = end_step - boundary_steps.rbegin()[1];
+  const int64_t excess_step_count = std::max<int64_t>(request.end_step - end_step, 0);
+  return static_cast<int>(1 + excess_step_count / last_step_count +
+                          std::ranges::count_if(boundary_steps, [&](int64_t step) {
+                            return request.start_step < step && step < request.end_step;
+                          }));
+}
+
+// Whether a launch of `problem` can leave a restart file of its start state unwritten.
+bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> boundary_steps) {
+  std::optional<StateNames> previous_names;
+  for (const int64_t step : boundary_steps) {
+    const Result<StateNames> names = StateNames::create(
+        problem.model().command(), TemplateVariables::create_for_state(problem, step));
+    if (!names) continue;
+    if (previous_names && previous_names->shares_wildcard_rule(*names)) return true;
+    previous_names = *names;
+  }
+  return false;
 }
 
 Result<BlobFile> copy_blob_file(const BlobFile& source, const fs::path& path) {
@@ -92,56 +124,54 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
                                                 SliceArchives& archives) const {
   const restart::FileInspector inspector(
       std::bind_front(run_inspection_process, image_.isolation, check_interrupt_));
-  const BlobFile* first_state = &start_state;
-  archives.check_step_count = -steps.step_count;
+  const restart::SplitCheckOptions options = make_split_check_options(problem_);
   const restart::LaunchFunction run_launch =
       [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
     const StepRange launch_steps{request.start_step, request.end_step - request.start_step};
-    archives.check_step_count += launch_steps.step_count;
     if (observe_launch_) {
-      observe_launch_(find_slice_index(problem_, request.end_step - 1) -
-                      find_slice_index(problem_, request.start_step) + 1);
+      observe_launch_(count_overlapped_slices(options.boundary_steps, request));
     }
     const Result<BlobFile> state =
         request.previous ? archive_files(request.previous->state, scratch_directory / "state")
                          : BlobFile();
     RETURN_IF_ERROR(state);
+    const BlobFile* stored_state =
+        request.start_step == steps.first_step_index ? &start_state : history.initial_state;
     const Result<std::unique_ptr<Launch>> launch =
-        Launch::create(image_, problem_, launch_steps, request.previous ? &*state : first_state);
+        Launch::create(image_, problem_, launch_steps, request.previous ? &*state : stored_state,
+                       request.overrides);
     RETURN_IF_ERROR(launch);
     return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt_,
                               request, inspector);
   };
-  const restart::SplitCheckOptions options = make_split_check_options(problem_);
   const restart::SplitCheckContext context{options, scratch_directory, run_launch, inspector};
   const int slice_index = find_slice_index(problem_, steps.first_step_index);
   const int64_t end_step = steps.first_step_index + steps.step_count;
+  // The work is part of the certificate, which release 0.5.0 may have reported with fewer checks.
+  const bool is_first_version = problem_.model().version() == kFirstCommandModelVersion;
   if (!history.is_saved && slice_index == 0 && end_step == options.boundary_steps[1]) {
     const Result<restart::SplitCheckResult> check = restart::check_split(context);
     RETURN_IF_ERROR(check);
+    archives.check_step_count = context.launched_step_count - steps.step_count -
+                                (is_first_version ? check->added_step_count : 0);
     archives.check_summary = check->summary;
     archives.checked_scope = check->scope;
     return check->first_slice;
   }
 
-  const fs::path directory = scratch_directory / "slice";
-  RETURN_IF_ERROR(create_directories_durably(directory));
-  Result<LaunchFiles> files =
-      run_launch({steps.first_step_index, end_step, nullptr, directory, ""});
+  Result<LaunchFiles> files = context.run_launch(steps.first_step_index, end_step, nullptr);
   if (!files || slice_index == 0) return files;
-  // Release 0.5.0 has stored only kinds. Without them, the evidence begins with the first whole new
-  // slice that leaves a restart file unwritten.
-  const restart::CheckedScope& scope = history.checked_scope;
-  if (scope.evidence.empty() && scope.output_kinds.empty() &&
-      (history.is_saved || end_step != options.boundary_steps[slice_index + 1] ||
-       (files->dropped_names.empty() &&
-        std::ranges::none_of(files->state, &LaunchFile::is_carried)))) {
-    return files;
+  if (is_first_version && !history.is_saved && end_step == options.boundary_steps.back() &&
+      can_carry_files(problem_, options.boundary_steps)) {
+    RETURN_IF_ERROR(restart::check_dropped_files(context));
   }
-  first_state = history.initial_state;
+  // Release 0.5.0 has stored only kinds, and a run without outputs has none.
+  const restart::CheckedScope& scope = history.checked_scope;
+  if (scope.evidence.empty() && scope.output_kinds.empty()) return files;
   const Result<std::string> evidence =
       restart::check_later_slice(context, slice_index, end_step, *files, scope);
   RETURN_IF_ERROR(evidence);
+  if (!is_first_version) archives.check_step_count = context.launched_step_count - steps.step_count;
   archives.checked_scope = {scope.output_kinds, *evidence};
   return files;
 }
@@ -175,11 +205,8 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
     return refusal;
   }
   RETURN_IF_ERROR(archives);
-  // The work is part of the certificate, which 0.5.0 may have reported without a later check.
-  const bool counts_check =
-      task.slice_index() == 0 || problem_.model().version() != kFirstCommandModelVersion;
-  CommandTaskOutput output = make_task_output(
-      *archives, steps.step_count + (counts_check ? archives->check_step_count : 0));
+  CommandTaskOutput output =
+      make_task_output(*archives, steps.step_count + archives->check_step_count);
   const auto& [kinds, evidence] = archives->checked_scope;
   if (task.slice_index() == 0)
     output.result.mutable_checked_output_kinds()->Add(kinds.begin(), kinds.end());

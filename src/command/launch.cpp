@@ -4,62 +4,22 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cctype>
-#include <regex>
 
 #include "host/scratch_directory.h"
-#include "restart/output_kinds.h"
 
 namespace parareal {
 namespace {
 
 constexpr off_t kForwardedLogSizeBytes = off_t{64} << 10;
 
-// Whether `names` has `name` with the last step of `steps` in place of the first.
-bool has_later_version(const std::string& name, StepRange steps,
-                       const std::set<std::string>& names) {
-  static const std::regex kNumber(R"(\d+)");
-  for (std::sregex_iterator number(name.begin(), name.end(), kNumber), end; number != end;
-       ++number) {
-    const auto format_step = [&](int64_t step) {
-      return fmt::format("{:0{}}", step, number->length());
-    };
-    if (number->str() == format_step(steps.first_step_index) &&
-        names.contains(
-            std::string(name).replace(number->position(), number->length(),
-                                      format_step(steps.first_step_index + steps.step_count)))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// A name with fewer digits, such as tracer_02, more often has an index than a time.
-bool may_contain_time(const std::string& name) {
-  return std::ranges::count_if(name, [](unsigned char byte) { return std::isdigit(byte); }) > 2;
-}
-
-// The masked names of files that are named after a time: a launch that started with `start_names`
-// has written `written_names`, among them a new one with that mask, and has rewritten none.
-std::set<std::string> list_superseded_masks(const std::set<std::string>& written_names,
-                                            const std::set<std::string>& start_names) {
-  std::set<std::string> masks;
-  for (const std::string& name : written_names) {
-    if (may_contain_time(name)) masks.insert(restart::mask_numbers(name));
-  }
-  for (const std::string& name : written_names) {
-    if (start_names.contains(name)) masks.erase(restart::mask_numbers(name));
-  }
-  return masks;
-}
-
 }  // namespace
 
-Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps)
+Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps,
+               bool carries_files)
     : image_(image),
       model_(problem.model().command()),
       steps_(steps),
-      keeps_unwritten_files_(problem.model().version() != kFirstCommandModelVersion),
+      carries_files_(carries_files),
       variables_(problem, steps),
       state_variables_(TemplateVariables::create_for_state(
           problem, steps.first_step_index + steps.step_count)) {}
@@ -69,8 +29,11 @@ Launch::~Launch() {
 }
 
 Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb::Problem& problem,
-                                               StepRange steps, const BlobFile* start_state) {
-  std::unique_ptr<Launch> launch(new Launch(image, problem, steps));
+                                               StepRange steps, const BlobFile* start_state,
+                                               const restart::StateOverrides& overrides) {
+  std::unique_ptr<Launch> launch(new Launch(
+      image, problem, steps,
+      overrides.carries_files || problem.model().version() != kFirstCommandModelVersion));
   Result<LaunchPlan> plan =
       make_launch_plan(launch->model_, launch->variables_, launch->state_variables_);
   RETURN_IF_ERROR(plan);
@@ -87,7 +50,7 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
   launch->log_files_ = {{"standard output", *directory / "output"}};
   Result<StagedFiles> staged_files =
       create_work_directory(launch->get_work_directory(), image, launch->plan_, launch->variables_,
-                            start_state, *state_names);
+                            start_state, *state_names, overrides.is_omitted);
   RETURN_IF_ERROR(staged_files);
   launch->staged_files_ = *std::move(staged_files);
   return launch;
@@ -122,7 +85,7 @@ Result<void> Launch::classify_written_files() {
                             /*is_modified=*/change == FileChange::kModified,
                             /*is_carried=*/false});
   }
-  const Result<void> outcome = carry_start_files(*changes);
+  const Result<void> outcome = carries_files_ ? carry_start_files(*changes) : Result<void>();
   for (const auto& [name, change] : *changes) {
     if (change == FileChange::kNone || find_matching_pattern(plan_.state_patterns, name)) continue;
     const ArchiveSource file{name, get_work_directory() / name};
@@ -136,30 +99,19 @@ Result<void> Launch::classify_written_files() {
 }
 
 Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& changes) {
-  std::set<std::string> written_names, replaced_names, created_names;
+  std::set<std::string> written_names, replaced_names;
   for (const StateFile& file : state_files_) {
     written_names.insert(file.name);
     replaced_names.insert(*end_state_names_.get_read_name(file.name));
   }
-  created_names = replaced_names;
-  for (const std::string& name : staged_files_.state_names) created_names.erase(name);
-  const std::set<std::string> superseded_masks = list_superseded_masks(
-      replaced_names, {staged_files_.state_names.begin(), staged_files_.state_names.end()});
   for (const std::string& read_name : staged_files_.state_names) {
     const std::optional<std::string> name = end_state_names_.find_written_name(read_name);
     if (!name || replaced_names.contains(read_name) || written_names.contains(read_name)) continue;
-    // Dropping such a file would return it to its initial version.
-    std::error_code error;
-    const bool has_initial_version = exists(image_.model_directory / read_name, error);
-    if (has_later_version(read_name, steps_, created_names) ||
-        (!has_initial_version && (!keeps_unwritten_files_ ||
-                                  superseded_masks.contains(restart::mask_numbers(read_name))))) {
-      if (changes.contains(read_name)) dropped_names_.push_back(*name);
-    } else if (changes.erase(read_name) > 0) {
+    if (changes.erase(read_name) > 0) {
       state_files_.push_back({{*name, get_work_directory() / read_name},
                               /*is_modified=*/false,
                               /*is_carried=*/true});
-    } else if (has_initial_version) {
+    } else if (std::error_code error; exists(image_.model_directory / read_name, error)) {
       return make_error(ErrorCode::kModelFailure,
                         "the command removed the restart file {}, so the next launch would read "
                         "that of model.directory; expected the command to keep or rewrite it",

@@ -7,6 +7,7 @@
 #include "command/launch_plan.h"
 #include "command/work_directory.h"
 #include "host/command_process.h"
+#include "restart/launch_file.h"
 
 namespace parareal {
 
@@ -25,7 +26,8 @@ class Launch {
   // Prepares the work directory. `image` and `problem` outlive the result. `start_state` is an
   // archive, or null for none. Fails with kInvalidArgument if a template or the archive is invalid.
   static Result<std::unique_ptr<Launch>> create(const ModelImage& image, const pb::Problem& problem,
-                                                StepRange steps, const BlobFile* start_state);
+                                                StepRange steps, const BlobFile* start_state,
+                                                const restart::StateOverrides& overrides = {});
   Launch(const Launch&) = delete;
   // Removes every file of the launch.
   ~Launch();
@@ -40,9 +42,6 @@ class Launch {
   const std::vector<ArchiveSource>& list_output_files() const { return output_files_; }
   // The first has the command's standard output and error, and exists from the start of `run` on.
   const std::vector<ArchiveSource>& list_log_files() const { return log_files_; }
-  // The files of the start state that the launch has kept, but the state omits without proof that
-  // another file replaces them.
-  const std::vector<std::string>& list_dropped_names() const { return dropped_names_; }
 
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
@@ -55,7 +54,7 @@ class Launch {
   std::set<std::string> list_used_variables() const;
 
  private:
-  Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps);
+  Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps, bool carries_files);
   Result<void> classify_written_files();
   // Removes the files that it adds to the state from `changes`.
   Result<void> carry_start_files(std::map<std::string, FileChange>& changes);
@@ -64,7 +63,7 @@ class Launch {
   const ModelImage& image_;
   const pb::CommandModel& model_;
   const StepRange steps_;
-  const bool keeps_unwritten_files_;
+  const bool carries_files_;
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;
   LaunchPlan plan_;
@@ -72,7 +71,6 @@ class Launch {
   StagedFiles staged_files_;
   std::filesystem::path scratch_directory_;
   std::vector<StateFile> state_files_;
-  std::vector<std::string> dropped_names_;
   std::vector<ArchiveSource> output_files_;
   std::vector<ArchiveSource> log_files_;
 };

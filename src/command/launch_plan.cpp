@@ -147,4 +147,19 @@ std::optional<std::string> StateNames::find_written_name(const std::string& read
   return std::nullopt;
 }
 
+bool StateNames::shares_wildcard_rule(const StateNames& next) const {
+  const auto get_read_pattern = [](const StateNames& names, size_t index) -> const std::string& {
+    const std::string& read = names.read_patterns_[index];
+    return read.empty() ? names.write_patterns_[index] : read;
+  };
+  for (size_t index = 0; index < write_patterns_.size(); ++index) {
+    const std::string& pattern = get_read_pattern(*this, index);
+    if (pattern == get_read_pattern(next, index) &&
+        pattern.find_first_of("*?[") != std::string::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace parareal

@@ -43,6 +43,9 @@ class StateNames {
   std::string apply_rule(int rule_index, const std::string& written_name) const;
   // Inverts get_read_name. Returns nothing if no rule, or only one for a single file, gives it.
   std::optional<std::string> find_written_name(const std::string& read_name) const;
+  // Whether a rule for several files reads the same names here and in `next`, so that a launch
+  // between their steps can leave one of them unwritten.
+  bool shares_wildcard_rule(const StateNames& next) const;
 
  private:
   std::vector<std::string> write_patterns_;

@@ -37,15 +37,12 @@ std::vector<std::string> list_state_names(const char* version, bool has_initial_
 }
 
 TEST(LaunchTest, GivesAStoredProblemTheStatesOfItsVersion) {
-  EXPECT_THAT(list_state_names("command", /*has_initial_version=*/false),
-              UnorderedElementsAre("restart_b"));
-  EXPECT_THAT(list_state_names(kCommandModelVersion, /*has_initial_version=*/false),
-              UnorderedElementsAre("restart_a", "restart_b"));
-}
-
-TEST(LaunchTest, NeverReturnsAFileToItsInitialVersion) {
-  EXPECT_THAT(list_state_names("command", /*has_initial_version=*/true),
-              UnorderedElementsAre("restart_a", "restart_b"));
+  for (const bool has_initial_version : {false, true}) {
+    EXPECT_THAT(list_state_names("command", has_initial_version),
+                UnorderedElementsAre("restart_b"));
+    EXPECT_THAT(list_state_names(kCommandModelVersion, has_initial_version),
+                UnorderedElementsAre("restart_a", "restart_b"));
+  }
 }
 
 }  // namespace

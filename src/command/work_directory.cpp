@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <set>
 #include <thread>
 
 #include "command/archive.h"
@@ -191,13 +192,21 @@ Result<StagedFiles> create_work_directory(const fs::path& directory, const Model
                                           const LaunchPlan& plan,
                                           const TemplateVariables& variables,
                                           const BlobFile* start_state,
-                                          const StateNames& state_names) try {
+                                          const StateNames& state_names,
+                                          const restart::NamePredicate& is_omitted) try {
   StagedFiles files;
   if (start_state != nullptr) {
-    const Result<std::vector<fs::path>> paths = unpack_archive(
-        *start_state, directory, std::bind_front(&StateNames::get_read_name, &state_names));
+    std::set<fs::path> omitted_paths;
+    const Result<std::vector<fs::path>> paths =
+        unpack_archive(*start_state, directory, [&](const std::string& name) {
+          Result<std::string> read_name = state_names.get_read_name(name);
+          if (read_name && is_omitted && is_omitted(name))
+            omitted_paths.insert(directory / *read_name);
+          return read_name;
+        });
     RETURN_IF_ERROR(paths);
     for (const fs::path& path : *paths) {
+      if (omitted_paths.contains(path) && fs::remove(path)) continue;
       RETURN_IF_ERROR(mark_as_staged(path));
       files.state_names.push_back(path.lexically_relative(directory));
     }

@@ -10,6 +10,7 @@
 
 #include "command/launch_plan.h"
 #include "host/isolation.h"
+#include "restart/launch_file.h"
 #include "storage/blob_file.h"
 
 namespace parareal {
@@ -29,12 +30,13 @@ enum class FileChange {
 // Creates `directory` with the files of `start_state`, the rendered *.template files, and the other
 // files of the model, in that order of precedence. Those that a pattern of `plan` matches are
 // copies, and the rest are links to read-only files. The model's own links resolve in `directory`.
-// Without `start_state`, there are no such files.
+// Without `start_state`, there are no such files. `is_omitted` is that of restart::StateOverrides.
 Result<StagedFiles> create_work_directory(const std::filesystem::path& directory,
                                           const ModelImage& image, const LaunchPlan& plan,
                                           const TemplateVariables& variables,
                                           const BlobFile* start_state,
-                                          const StateNames& state_names);
+                                          const StateNames& state_names,
+                                          const restart::NamePredicate& is_omitted);
 
 // Returns an entry for the relative path of each regular file. Follows no link. Requires that every
 // process of the launch has ended.

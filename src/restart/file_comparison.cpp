@@ -78,14 +78,16 @@ Difference compare_file_lists(std::span<const LaunchFile> files,
   std::map<std::string, std::pair<const LaunchFile*, const LaunchFile*>> pairs;
   for (const LaunchFile& file : files) pairs[file.name].first = &file;
   for (const LaunchFile& file : reference_files) pairs[file.name].second = &file;
+  // A restart leaves a file of its own time, which later launches carry and one launch lacks.
+  const auto is_written = [](const LaunchFile* file) { return file && !file->is_carried; };
+  std::erase_if(pairs, [&](const auto& entry) {
+    return !is_exact && !is_written(entry.second.first) && !is_written(entry.second.second);
+  });
   for (const auto& [name, pair] : pairs) {
-    const auto [file, reference] = pair;
-    // One launch lacks a file that is named after the time of a restart.
-    if (file == nullptr || (reference == nullptr && (is_exact || !file->is_carried)))
+    if (pair.first == nullptr || pair.second == nullptr)
       return fmt::format("only one has the file {}", name);
   }
   for (const auto& [name, pair] : pairs) {
-    if (pair.second == nullptr) continue;
     const Difference difference =
         compare_files(*pair.first, *pair.second, ignored_variables, is_exact);
     if (!is_equal(difference)) return difference;

@@ -50,18 +50,25 @@ struct LaunchFile {
 struct LaunchFiles {
   std::vector<LaunchFile> state;
   std::vector<LaunchFile> outputs;
-  // Of files of the start state that the launch has neither rewritten nor removed, and `state`
-  // lacks.
-  std::vector<std::string> dropped_names{};
+};
+
+using NamePredicate = std::function<bool(const std::string& name)>;
+
+// How a launch of a check departs from those of the job's slices.
+struct StateOverrides {
+  NamePredicate is_omitted{};  // Selects files of the start state that the launch does not get.
+  bool carries_files = false;  // Even if the problem's states have only the written files.
 };
 
 struct LaunchRequest {
   int64_t start_step;
   int64_t end_step;
-  // Its state is the start state, and must remain unchanged. Null for the run's own start state.
+  // Its state is the start state, and must remain unchanged. Null for the stored state of
+  // `start_step`, which is the start of the run or of the task's slice.
   const LaunchFiles* previous;
   std::filesystem::path directory;  // Exists and is empty. The result's files must be under it.
   std::string time_zone;            // Unless it is empty or the job sets TZ, the value of TZ.
+  StateOverrides overrides{};
 };
 
 // Runs the model once, and returns files that a FileInspector has prepared.

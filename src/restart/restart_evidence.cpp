@@ -72,8 +72,10 @@ bool track_phase(Series& series, int64_t step_count, const SeriesContent& conten
 
 }  // namespace
 
+uint64_t compute_evidence_key(const std::string& text) { return compute_hash<uint64_t>(text); }
+
 uint64_t compute_series_key(const LaunchFile& output) {
-  return compute_hash<uint64_t>(output.kind + '\0' + output.content.layout);
+  return compute_evidence_key(output.kind + '\0' + output.content.layout);
 }
 
 Result<void> RestartEvidence::load(const std::string& bytes) {
@@ -82,9 +84,7 @@ Result<void> RestartEvidence::load(const std::string& bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the task's restart_evidence is malformed");
   for (const Series& series : message.series()) series_[series.key()] = series;
   for (const SliceEnd& end : message.slice_ends()) slice_ends_[end.kind_key()] = end;
-  start_state_keys_.insert(message.start_state_keys().begin(), message.start_state_keys().end());
-  compared_state_keys_.insert(message.compared_state_keys().begin(),
-                              message.compared_state_keys().end());
+  carried_files_ = message.carried_files();
   return {};
 }
 
@@ -103,24 +103,12 @@ Result<std::string> RestartEvidence::serialize() const {
     message.mutable_series()->rbegin()->set_key(key);
   }
   for (const auto& [key, end] : slice_ends_) *message.add_slice_ends() = end;
-  for (const uint64_t key : start_state_keys_) message.add_start_state_keys(key);
-  for (const uint64_t key : compared_state_keys_) message.add_compared_state_keys(key);
+  if (carried_files_.ByteSizeLong() > 0) *message.mutable_carried_files() = carried_files_;
   return message.SerializeAsString();
-}
-
-void RestartEvidence::set_start_state(const LaunchFiles& files) {
-  start_state_keys_.clear();
-  for (const LaunchFile& file : files.state) {
-    if (file.is_carried)
-      start_state_keys_.insert(compute_hash<uint64_t>("carried " + mask_numbers(file.name)));
-  }
-  for (const std::string& name : files.dropped_names)
-    start_state_keys_.insert(compute_hash<uint64_t>("dropped " + mask_numbers(name)));
 }
 
 void RestartEvidence::add_comparison(std::span<const int64_t> restart_steps,
                                      std::span<const LaunchFile> outputs) {
-  compared_state_keys_.insert(start_state_keys_.begin(), start_state_keys_.end());
   for (const auto& [key, content] : group_by_series(outputs, 0, 0)) {
     Series& series = series_[key];
     if (series.restart_divisor() == 0) {
@@ -143,9 +131,9 @@ Result<void> RestartEvidence::set_slice_end(int64_t end_step, std::span<const La
   std::erase_if(slice_ends_, [](const auto& entry) { return !entry.second.is_compared(); });
   for (const auto& [kind, output] : *boundary_outputs) {
     SliceEnd end;
-    end.set_kind_key(compute_hash<uint64_t>(kind));
-    end.set_position(compute_hash<uint64_t>(output.position));
-    end.set_digest(compute_hash<uint64_t>(output.digest));
+    end.set_kind_key(compute_evidence_key(kind));
+    end.set_position(compute_evidence_key(output.position));
+    end.set_digest(compute_evidence_key(output.digest));
     slice_ends_.try_emplace(end.kind_key(), end);
   }
   return {};
@@ -158,11 +146,11 @@ Result<std::string> RestartEvidence::compare_slice_start(int64_t start_step,
   RETURN_IF_ERROR(boundary_outputs);
   std::string different_kind;
   for (const auto& [kind, output] : *boundary_outputs) {
-    const auto entry = slice_ends_.find(compute_hash<uint64_t>(kind));
+    const auto entry = slice_ends_.find(compute_evidence_key(kind));
     if (entry == slice_ends_.end()) continue;
     SliceEnd& end = entry->second;
-    if (end.is_compared() || end.position() != compute_hash<uint64_t>(output.position) ||
-        end.digest() == compute_hash<uint64_t>(output.digest)) {
+    if (end.is_compared() || end.position() != compute_evidence_key(output.position) ||
+        end.digest() == compute_evidence_key(output.digest)) {
       continue;
     }
     end.set_is_compared(true);
@@ -178,8 +166,6 @@ Result<std::string> RestartEvidence::add_slice(int64_t start_step, int64_t end_s
   RETURN_IF_ERROR(kind);
   RETURN_IF_ERROR(set_slice_end(end_step, outputs));
   std::string gap;
-  if (!std::ranges::includes(compared_state_keys_, start_state_keys_))
-    gap = "the preceding slice has not rewritten a restart file of its start state";
   if (!kind->empty())
     gap = fmt::format("{} begins with other values than the preceding slice has ended with", *kind);
   for (const auto& [key, content] : group_by_series(outputs, start_step, end_step)) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 #include <string>
 
@@ -13,6 +12,9 @@
 #include "restart/step_calendar.h"
 
 namespace parareal::restart {
+
+// A hash that the evidence stores in place of `text`.
+uint64_t compute_evidence_key(const std::string& text);
 
 // Identifies the series of an output.
 uint64_t compute_series_key(const LaunchFile& output);
@@ -37,12 +39,7 @@ class RestartEvidence {
   // Records what the next slice may write again. add_slice does that too.
   Result<void> set_slice_end(int64_t end_step, std::span<const LaunchFile> outputs);
 
-  // Records the launch from whose state the next one starts. add_slice and add_comparison judge it.
-  void set_start_state(const LaunchFiles& files);
-  // Whether any recorded state has kept or dropped a file that its launch had not written.
-  bool has_unwritten_files() const {
-    return !start_state_keys_.empty() || !compared_state_keys_.empty();
-  }
+  pb::CarriedFileEvidence& get_carried_file_evidence() { return carried_files_; }
 
  private:
   // Returns a kind whose first output differs from the preceding slice's last, or an empty string.
@@ -51,8 +48,7 @@ class RestartEvidence {
   const StepCalendar calendar_;
   std::map<uint64_t, pb::RestartEvidence::Series> series_;
   std::map<uint64_t, pb::RestartEvidence::SliceEnd> slice_ends_;
-  std::set<uint64_t> start_state_keys_;
-  std::set<uint64_t> compared_state_keys_;
+  pb::CarriedFileEvidence carried_files_;
 };
 
 }  // namespace parareal::restart

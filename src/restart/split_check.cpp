@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "common/file.h"
+#include "restart/carried_files.h"
 #include "restart/restart_evidence.h"
 
 namespace parareal::restart {
@@ -52,13 +52,11 @@ struct LaunchChain {
 class SplitChecker {
  public:
   explicit SplitChecker(const SplitCheckContext& context)
-      : options_(context.options),
+      : context_(context),
+        options_(context.options),
         boundaries_(options_.boundary_steps),
         divisor_(std::accumulate(boundaries_.begin(), boundaries_.end() - 1, int64_t{0},
-                                 std::gcd<int64_t, int64_t>)),
-        scratch_directory_(context.scratch_directory),
-        launch_(context.launch),
-        inspector_(context.inspector) {}
+                                 std::gcd<int64_t, int64_t>)) {}
 
   Result<SplitCheckResult> check_launches() {
     LaunchChain slices{{boundaries_[0]}, ""};
@@ -77,6 +75,7 @@ class SplitChecker {
     if (slices.launches.size() == 1) {
       RETURN_IF_ERROR(check_repeated_launch(slices, 0));
       RETURN_IF_ERROR(check_start_step(slices, slices.launches.front()));
+      RETURN_IF_ERROR(check_restart_at_end(context_, slices.launches.front()));
       return make_result(slices, slices, "");
     }
     wait_for_new_stamps();
@@ -94,8 +93,8 @@ class SplitChecker {
                                                const LaunchFiles& files) {
     std::optional<LaunchFiles> start;
     for (int index = 0; index + 1 < slice_index; ++index) {
-      Result<LaunchFiles> earlier =
-          run_launch(boundaries_[index], boundaries_[index + 1], start ? &*start : nullptr, "");
+      Result<LaunchFiles> earlier = context_.run_launch(boundaries_[index], boundaries_[index + 1],
+                                                        start ? &*start : nullptr, "");
       RETURN_IF_ERROR(earlier);
       remove_files(earlier->outputs);
       if (start) remove_files(start->state);
@@ -110,44 +109,7 @@ class SplitChecker {
     return find_difference(slices, whole.launches.front());
   }
 
-  // A model may read a kept file, or miss a dropped one, at any later step. So this compares the
-  // run's final `state` with that of one launch of all its steps.
-  Result<void> check_final_state(std::span<const LaunchFile> state) {
-    Result<LaunchFiles> whole = run_launch(boundaries_.front(), boundaries_.back(), nullptr, "");
-    RETURN_IF_ERROR(whole);
-    // One launch also leaves the files that the slices have dropped.
-    std::erase_if(whole->state, [&](const LaunchFile& file) {
-      return std::ranges::find(state, file.name, &LaunchFile::name) == state.end();
-    });
-    const Result<std::string> difference =
-        inspector_.compare_files(Request::OPERATION_COMPARE_STATES, scratch_directory_, state,
-                                 whole->state, options_.launch_dependent_variables);
-    RETURN_IF_ERROR(difference);
-    if (difference->empty()) return {};
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "restarting changes the model's state: steps {} to {} in {} slices differ from one launch: "
-        "{}. The whole run was checked because a launch has not rewritten a restart file of its "
-        "start state, so earlier slices may be wrong too. Name each restart file that the model "
-        "reads in model.state, with a placeholder for its time",
-        boundaries_.front(), boundaries_.back(), boundaries_.size() - 1, *difference);
-  }
-
  private:
-  static void remove_files(std::span<const LaunchFile> files) {
-    std::error_code error;
-    for (const LaunchFile& file : files) remove(file.path, error);
-  }
-
-  Result<bool> is_identical(std::span<const LaunchFile> files,
-                            std::span<const LaunchFile> others) const {
-    if (files.size() != others.size()) return false;
-    const Result<std::string> difference = inspector_.compare_files(
-        Request::OPERATION_COMPARE_EXACTLY, scratch_directory_, files, others);
-    RETURN_IF_ERROR(difference);
-    return difference->empty();
-  }
-
   Result<SplitCheckResult> make_result(const LaunchChain& slices, const LaunchChain& split,
                                        const std::string& refusal) const {
     if (!refusal.empty()) return Error{ErrorCode::kInvalidArgument, refusal};
@@ -155,11 +117,10 @@ class SplitChecker {
     RETURN_IF_ERROR(kinds);
     RestartEvidence evidence(options_.calendar);
     for (size_t index = 1; index < split.launches.size(); ++index) {
-      evidence.set_start_state(split.launches[index - 1]);
       evidence.add_comparison(std::span(split.steps).subspan(1, index),
                               split.launches[index].outputs);
     }
-    evidence.set_start_state(slices.launches.front());
+    record_carried_files(slices.launches.front().state, evidence.get_carried_file_evidence());
     RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
@@ -169,23 +130,24 @@ class SplitChecker {
             ? fmt::format("two launches of {} are equal", split.describe_steps())
             : fmt::format("{} give the same state and outputs with {} as in one launch",
                           split.describe_steps(), split.describe_restarts()),
-        {*kinds, *bytes}};
+        {*kinds, *bytes},
+        added_step_count_};
+  }
+
+  // Counts the launches of `check` in SplitCheckResult::added_step_count.
+  Result<void> run_added_check(const std::function<Result<void>()>& check) {
+    const int64_t other_step_count = context_.launched_step_count - added_step_count_;
+    Result<void> outcome = check();
+    added_step_count_ = context_.launched_step_count - other_step_count;
+    return outcome;
   }
 
   void wait_for_new_stamps() const { std::this_thread::sleep_for(options_.stamp_resolution); }
 
-  Result<LaunchFiles> run_launch(int64_t start_step, int64_t end_step, const LaunchFiles* previous,
-                                 const std::string& time_zone) {
-    const std::filesystem::path directory =
-        scratch_directory_ / fmt::format("launch_{}", launch_count_++);
-    RETURN_IF_ERROR(create_directories_durably(directory));
-    return launch_({start_step, end_step, previous, directory, time_zone});
-  }
-
   Result<void> extend_chain(LaunchChain& chain, int64_t end_step) {
     const Result<LaunchFiles> files =
-        run_launch(chain.steps.back(), end_step, chain.get_previous_launch(chain.launches.size()),
-                   chain.time_zone);
+        context_.run_launch(chain.steps.back(), end_step,
+                            chain.get_previous_launch(chain.launches.size()), chain.time_zone);
     RETURN_IF_ERROR(files);
     chain.append_launch(end_step, *files);
     return {};
@@ -245,7 +207,10 @@ class SplitChecker {
   Result<void> check_start_step(const LaunchChain& split, const LaunchFiles& whole) {
     const int64_t start_step = boundaries_[0];
     if (start_step == 0) return {};
-    if (writes_outputs_after_two_restarts(split, whole)) return check_start_date(split, whole);
+    const auto check_date = [&](const LaunchChain& chain) {
+      return run_added_check([&] { return check_start_date(chain, whole); });
+    };
+    if (writes_outputs_after_two_restarts(split, whole)) return check_date(split);
     const int64_t end_step = split.steps.back();
     const int64_t spacing = options_.step_multiple;
     if (start_step + 2 * spacing < end_step) {
@@ -255,9 +220,9 @@ class SplitChecker {
       const Result<std::string> refusal = find_difference(parts, whole);
       RETURN_IF_ERROR(refusal);
       if (!refusal->empty()) return Error{ErrorCode::kInvalidArgument, *refusal};
-      if (writes_outputs_after_two_restarts(parts, whole)) return check_start_date(parts, whole);
+      if (writes_outputs_after_two_restarts(parts, whole)) return check_date(parts);
     }
-    if (spacing > 1) return check_start_date(split, whole);
+    if (spacing > 1) return check_date(split);
     return make_error(
         ErrorCode::kInvalidArgument,
         "steps {} to {} are too few for the split check to test the restart at step {}. "
@@ -272,26 +237,53 @@ class SplitChecker {
 
   enum class RestartOutcome { kExact, kInexact, kUnknown };
 
-  // Repeats the steps of `split` with one restart at `step`, at which the model may be unable to
-  // stop, and its templates may have no valid value.
-  Result<RestartOutcome> probe_restart(const LaunchChain& split, const LaunchFiles& whole,
-                                       int64_t step) {
-    if (step >= split.steps.back()) return RestartOutcome::kUnknown;
+  // Repeats the steps of `whole` with restarts at `steps`, whose last is its end. The model may be
+  // unable to stop at those, and its templates may have no valid value there.
+  Result<RestartOutcome> probe_restarts(const std::vector<int64_t>& steps,
+                                        const LaunchFiles& whole) {
+    if (steps.rbegin()[1] >= steps.back()) return RestartOutcome::kUnknown;
     LaunchChain parts{{boundaries_[0]}, ""};
-    for (const int64_t end_step : {step, split.steps.back()}) {
+    for (const int64_t end_step : steps) {
       const Result<void> outcome = extend_chain(parts, end_step);
-      if (!outcome && (outcome.error().code == ErrorCode::kModelFailure ||
-                       outcome.error().code == ErrorCode::kInvalidArgument)) {
-        return RestartOutcome::kUnknown;
-      }
+      if (!outcome && is_model_error(outcome.error())) return RestartOutcome::kUnknown;
       RETURN_IF_ERROR(outcome);
     }
     const Result<std::string> refusal = find_difference(parts, whole);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) return RestartOutcome::kInexact;
-    return parts.launches.back().outputs.empty() && !whole.outputs.empty()
-               ? RestartOutcome::kUnknown
-               : RestartOutcome::kExact;
+    const bool has_later_outputs = steps.size() > 2
+                                       ? writes_outputs_after_two_restarts(parts, whole)
+                                       : !parts.launches.back().outputs.empty();
+    return has_later_outputs || whole.outputs.empty() ? RestartOutcome::kExact
+                                                      : RestartOutcome::kUnknown;
+  }
+
+  // Whether two restarts inside a month are exact whose spacing divides step_multiple, and so the
+  // start. They are step_multiple apart, which may pass `end_step`, the end of `whole`. If the
+  // model cannot run that far, this tries the smaller divisors.
+  Result<bool> has_constant_period(int64_t end_step, const LaunchFiles& whole) {
+    const int64_t start_step = boundaries_[0];
+    const int64_t multiple = options_.step_multiple;
+    const auto probe_spacing = [&](int64_t spacing, int64_t last_step, const LaunchFiles& files) {
+      const int64_t step = start_step + spacing;
+      return starts_month(step) && starts_month(step + spacing)
+                 ? RestartOutcome::kUnknown
+                 : probe_restarts({step, step + spacing, last_step}, files);
+    };
+    const int64_t later_step = start_step + 3 * multiple;
+    const Result<LaunchFiles> longer = context_.run_launch(start_step, later_step, nullptr);
+    if (!longer && !is_model_error(longer.error())) return longer.error();
+    Result<RestartOutcome> outcome =
+        longer ? probe_spacing(multiple, later_step, *longer) : RestartOutcome::kUnknown;
+    RETURN_IF_ERROR(outcome);
+    if (*outcome != RestartOutcome::kUnknown) return *outcome == RestartOutcome::kExact;
+    for (int64_t part_count = 3; part_count <= std::min(multiple, kMaxPartCount); ++part_count) {
+      if (multiple % part_count != 0) continue;
+      outcome = probe_spacing(multiple / part_count, end_step, whole);
+      RETURN_IF_ERROR(outcome);
+      if (*outcome == RestartOutcome::kExact) return true;
+    }
+    return false;
   }
 
   // Restarts on the first of a month say nothing about a start inside one, and a step_multiple may
@@ -307,14 +299,14 @@ class SplitChecker {
     }
     int64_t month_step = start_step + 1;
     while (month_step < end_step && !starts_month(month_step)) ++month_step;
-    const Result<RestartOutcome> month_outcome = probe_restart(split, whole, month_step);
+    const Result<RestartOutcome> month_outcome = probe_restarts({month_step, end_step}, whole);
     RETURN_IF_ERROR(month_outcome);
     const std::string date = format_date(options_.calendar.compute_date(start_step));
     if (*month_outcome == RestartOutcome::kExact) {
       const int64_t spacing = std::gcd(start_step, month_step);
       int64_t step = month_step + spacing;
       while (step < end_step && starts_month(step)) step += spacing;
-      const Result<RestartOutcome> outcome = probe_restart(split, whole, step);
+      const Result<RestartOutcome> outcome = probe_restarts({step, end_step}, whole);
       RETURN_IF_ERROR(outcome);
       if (*outcome == RestartOutcome::kExact) return {};
       if (*outcome == RestartOutcome::kInexact) {
@@ -329,10 +321,13 @@ class SplitChecker {
     }
     constexpr double kMaxMonthDurationS = 31 * kSecondsPerDay;
     const int64_t multiple = options_.step_multiple;
-    const bool has_constant_period =
+    const bool has_short_period =
         *month_outcome == RestartOutcome::kInexact &&
         static_cast<double>(multiple) * options_.calendar.step_duration_s <= kMaxMonthDurationS;
-    if (has_constant_period || !starts_month(multiple)) return {};
+    if (has_short_period || !starts_month(multiple)) return {};
+    const Result<bool> is_constant = has_constant_period(end_step, whole);
+    RETURN_IF_ERROR(is_constant);
+    if (*is_constant) return {};
     return make_error(
         ErrorCode::kInvalidArgument,
         "steps {} to {} are too few for the split check to test the restart on {}, "
@@ -379,14 +374,14 @@ class SplitChecker {
 
   Result<void> check_repeated_launch(const LaunchChain& chain, size_t index) {
     wait_for_new_stamps();
-    const Result<LaunchFiles> files =
-        run_launch(chain.steps[index], chain.steps[index + 1], chain.get_previous_launch(index),
-                   chain.time_zone.empty() ? kOtherTimeZone : "");
+    const Result<LaunchFiles> files = context_.run_launch(
+        chain.steps[index], chain.steps[index + 1], chain.get_previous_launch(index),
+        chain.time_zone.empty() ? kOtherTimeZone : "");
     RETURN_IF_ERROR(files);
     for (const auto member : {&LaunchFiles::state, &LaunchFiles::outputs}) {
-      const Result<std::string> difference =
-          inspector_.compare_files(Request::OPERATION_COMPARE_EXACTLY, scratch_directory_,
-                                   (*files).*member, chain.launches[index].*member);
+      const Result<std::string> difference = context_.inspector.compare_files(
+          Request::OPERATION_COMPARE_EXACTLY, context_.scratch_directory, (*files).*member,
+          chain.launches[index].*member);
       RETURN_IF_ERROR(difference);
       if (difference->empty()) continue;
       return make_error(
@@ -429,9 +424,10 @@ class SplitChecker {
       }
       std::ranges::copy_if(whole.outputs, std::back_inserter(reference_files),
                            [&](const LaunchFile& file) { return names.contains(file.name); });
-      const Result<bool> is_repeated = is_identical(files, reference_files);
+      const Result<bool> is_repeated = context_.is_identical(files, reference_files);
       RETURN_IF_ERROR(is_repeated);
-      if (!*is_repeated) RETURN_IF_ERROR(check_repeated_launch(split, index));
+      if (!*is_repeated)
+        RETURN_IF_ERROR(run_added_check([&] { return check_repeated_launch(split, index); }));
       covered_keys.merge(list_series(files));
     }
     return {};
@@ -441,8 +437,8 @@ class SplitChecker {
   // the model is not repeatable, which would explain any difference.
   Result<std::string> find_difference(const LaunchChain& split, const LaunchFiles& whole) {
     const std::vector<LaunchFile>& state = split.launches.back().state;
-    Result<bool> is_equal = is_identical(whole.state, state);
-    if (is_equal && *is_equal) is_equal = is_identical(whole.outputs, split.outputs);
+    Result<bool> is_equal = context_.is_identical(whole.state, state);
+    if (is_equal && *is_equal) is_equal = context_.is_identical(whole.outputs, split.outputs);
     RETURN_IF_ERROR(is_equal);
     if (*is_equal) return std::string();
     RETURN_IF_ERROR(check_repeatability(split, whole));
@@ -451,15 +447,13 @@ class SplitChecker {
       return fmt::format(
           "restarting changes the model's {}: {} with {} differ from one launch: {}. Set "
           "step_multiple, now {}, {}. Add a NetCDF variable or attribute that only describes the "
-          "launch to "
-          "model.launch_dependent_variables",
+          "launch to model.launch_dependent_variables{}",
           subject, split.describe_steps(), split.describe_restarts(), difference,
-          options_.step_multiple, remedy);
+          options_.step_multiple, remedy,
+          has_carried_files(state) ? fmt::format(". {}", kCarriedFileRemedy) : "");
     };
-    const std::vector<std::string>& ignored_variables = options_.launch_dependent_variables;
     Result<std::string> difference =
-        inspector_.compare_files(Request::OPERATION_COMPARE_STATES, scratch_directory_, state,
-                                 whole.state, ignored_variables);
+        context_.compare_files(Request::OPERATION_COMPARE_STATES, state, whole.state);
     RETURN_IF_ERROR(difference);
     if (!difference->empty()) {
       return describe_refusal("state", *difference,
@@ -467,8 +461,8 @@ class SplitChecker {
                               "enable its exact restarts; and list all its restart files in "
                               "model.state");
     }
-    difference = inspector_.compare_files(Request::OPERATION_COMPARE_OUTPUTS, scratch_directory_,
-                                          split.outputs, whole.outputs, ignored_variables);
+    difference =
+        context_.compare_files(Request::OPERATION_COMPARE_OUTPUTS, split.outputs, whole.outputs);
     if (!difference || difference->empty()) return difference;
     return describe_refusal("outputs", *difference,
                             "to a multiple of the steps in each averaging period, or move a file "
@@ -476,14 +470,13 @@ class SplitChecker {
   }
 
   static constexpr size_t kMaxShortChainLength = 3;
+  static constexpr int64_t kMaxPartCount = 73;  // The pentads of a year.
 
+  const SplitCheckContext& context_;
   const SplitCheckOptions& options_;
   const std::vector<int64_t>& boundaries_;
   const int64_t divisor_;  // Of the steps at which the slices start.
-  const std::filesystem::path& scratch_directory_;
-  const LaunchFunction& launch_;
-  const FileInspector& inspector_;
-  int launch_count_ = 0;
+  int64_t added_step_count_ = 0;
 };
 
 }  // namespace
@@ -501,12 +494,16 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   RestartEvidence evidence(context.options.calendar);
   RETURN_IF_ERROR(evidence.load(scope.evidence));
   const int64_t start_step = context.options.boundary_steps[slice_index];
-  const Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
+  Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
   RETURN_IF_ERROR(gap);
-  SplitChecker checker(context);
+  pb::CarriedFileEvidence& carried_files = evidence.get_carried_file_evidence();
+  const Result<bool> is_dependent =
+      find_required_files(context, start_step, end_step, files, carried_files);
+  RETURN_IF_ERROR(is_dependent);
+  if (*is_dependent) *gap = "it depends on a restart file that the preceding slice has not written";
   if (!gap->empty()) {
     const Result<std::string> refusal =
-        checker.compare_with_predecessor(slice_index, end_step, files);
+        SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
@@ -514,9 +511,7 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
     }
     evidence.add_comparison({&start_step, 1}, files.outputs);
   }
-  if (end_step == context.options.boundary_steps.back() && evidence.has_unwritten_files())
-    RETURN_IF_ERROR(checker.check_final_state(files.state));
-  evidence.set_start_state(files);
+  record_carried_files(files.state, carried_files);
   return evidence.serialize();
 }
 

@@ -70,8 +70,12 @@ def solve_serially(client, directory, **job):
     return client.run("serial", job_path, "--output", directory / "result", exit_code=None)
 
 
-def test_model_reads_its_latest_dated_restart(client, tmp_path):
-    model = {"state": ["restart_*.txt"], "variables": None, "logs": None, "success": None}
+@pytest.mark.parametrize(
+    "rule",
+    ["restart_{{1000000+3600*end_step}}.txt", {"write": "restart_*.txt", "read": "restart_0.txt"}],
+)
+def test_model_reads_its_latest_dated_restart(client, rule, tmp_path):
+    model = {"state": [rule], "variables": None, "logs": None, "success": None}
     job_path = write_counter_job(
         tmp_path / "job.toml", model, DATED_RESTART_SCRIPT, steps=60, slices=6
     )

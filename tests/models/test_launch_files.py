@@ -49,9 +49,15 @@ def test_chain_equals_the_same_launches_in_one_directory(seed: int, tmp_path: Pa
     assert final_state == read_files(manual, "restart/[!.]*")
 
 
-def test_restart_file_that_is_named_after_its_step_replaces_the_earlier_one(tmp_path: Path) -> None:
-    run_serial(write_job(tmp_path, "echo $2 > restart_0$2", {}, state=["restart_*"]))
-    assert read_files(tmp_path / "result/slice_00003/state", "*") == {"restart_08": b"8\n"}
+@pytest.mark.parametrize(
+    ("pattern", "expected_steps"), [("restart_*", [2, 4, 6, 8]), ("restart_0{{end_step}}", [8])]
+)
+def test_only_a_placeholder_makes_a_restart_file_replace_the_earlier_one(
+    pattern: str, expected_steps: list[int], tmp_path: Path
+) -> None:
+    run_serial(write_job(tmp_path, "echo $2 > restart_0$2", {}, state=[pattern]))
+    final_state = read_files(tmp_path / "result/slice_00003/state", "*")
+    assert final_state == {f"restart_0{step}": b"%d\n" % step for step in expected_steps}
 
 
 def test_removed_restart_file_does_not_return_to_its_initial_version(tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ import netCDF4
 import pytest
 from support.command_models import read_files, write_command_job
 from support.harness import Cluster
-from support.shell_models import continue_pentad_model, run_serial, write_job
+from support.shell_models import continue_pentad_model, run_chain, run_serial, write_job
 
 # Opens the first match of its pattern, and counts the steps.
 FIRST_MATCH_SCRIPT = """total=0
@@ -16,22 +16,23 @@ for name in restart_*; do [ -f $name ] && read total < $name; break; done
 echo $((total + $2 - $1)) > restart_{suffix}"""
 
 
-def test_restart_file_that_is_named_after_its_time_replaces_the_earlier_one(tmp_path: Path) -> None:
-    script = FIRST_MATCH_SCRIPT.format(suffix="$(($2 * 3600 + 100000))")
-    run_serial(write_job(tmp_path, script, {}, state=["restart_*"]))
-    assert read_files(tmp_path / "result/slice_00003/state", "*") == {"restart_128800": b"8\n"}
-
-
-def test_first_restart_from_a_state_with_a_carried_file_is_compared(tmp_path: Path) -> None:
-    script = FIRST_MATCH_SCRIPT.format(suffix="$(($2 / 2))x")
-    error = run_serial(write_job(tmp_path, script, {}, state=["restart_*"]), exit_code=2)
-    assert "has not rewritten a restart file" in error
-
-
-@pytest.mark.parametrize(("prefix", "exit_code"), [("part_", 0), ("part_00", 2)])
-def test_numbered_part_of_a_state_is_never_lost_silently(
-    prefix: str, exit_code: int, tmp_path: Path
+@pytest.mark.parametrize(
+    ("suffix", "placeholder"),
+    [("$(($2 * 3600 + 100000))", "{{end_step*3600+100000}}"), ("$(($2 / 2))x", "{{end_step//2}}x")],
+)
+def test_model_that_opens_the_first_restart_file_needs_a_placeholder(
+    suffix: str, placeholder: str, tmp_path: Path
 ) -> None:
+    script = FIRST_MATCH_SCRIPT.format(suffix=suffix)
+    error = run_serial(write_job(tmp_path, script, {}, state=["restart_*"]), exit_code=2)
+    assert "restarting changes the model's state" in error
+    assert "a placeholder in model.state" in error
+    run_serial(write_job(tmp_path, script, {}, state=[f"restart_{placeholder}"]))
+    assert list(read_files(tmp_path / "result/slice_00003/state", "*").values()) == [b"8\n"]
+
+
+@pytest.mark.parametrize("prefix", ["part_", "part_00"])
+def test_numbered_part_of_a_state_is_never_lost(prefix: str, tmp_path: Path) -> None:
     """The launch to step 6 creates the second part, and keeps the first."""
     script = f"""total=0; part=0
 [ -f restart/total ] && read total < restart/total
@@ -41,11 +42,8 @@ step=$1; while [ $step != $2 ]; do step=$((step + 1)); total=$((total + part))
   [ $step != 5 ] || echo 7 > restart/{prefix}2
 done; echo $total > restart/total"""
     job_path = write_job(tmp_path, script, {"restart/.keep": ""}, state=["restart/*"])
-    error = run_serial(job_path, exit_code=exit_code)
-    if exit_code == 0:
-        assert (tmp_path / "result/slice_00003/state/restart/total").read_text() == "35\n"
-    else:
-        assert "restarting changes the model's state" in error
+    run_serial(job_path)
+    assert (tmp_path / "result/slice_00003/state/restart/total").read_text() == "35\n"
 
 
 def test_carried_file_keeps_the_clock_of_its_own_launch(tmp_path: Path) -> None:
@@ -144,3 +142,27 @@ done; echo $2 > restart.txt"""
 def test_template_that_relies_on_step_multiple_is_continued_inside_a_month(tmp_path: Path) -> None:
     exit_code, error = continue_pentad_model(tmp_path, 10, "{{step_count/5:d}}")
     assert exit_code == 0, error
+
+
+@pytest.mark.parametrize("last_step", [999, 270])
+def test_model_with_pentad_means_is_continued_by_90_days_inside_a_month(
+    last_step: int, tmp_path: Path
+) -> None:
+    """The model's forcing ends at `last_step`."""
+    exit_code, error = continue_pentad_model(tmp_path, 90, "{{step_count}}", last_step)
+    assert exit_code == 0, error
+
+
+@pytest.mark.parametrize("last_step", [999, 270])
+def test_model_with_quarterly_means_is_not_continued_inside_a_month(
+    last_step: int, tmp_path: Path
+) -> None:
+    script = f"""[ $2 -le {last_step} ] || exit 3
+first=$1; for s in 90 181 273 365 455; do
+  if [ $1 -lt $s -a $s -le $2 ]; then echo $((s - first)) > mean_$s; first=$s; fi
+done; echo $2 > restart.txt"""
+    clock: dict[str, Any] = {"dt_s": 86400, "start_date": "2001-01-01"}
+    job_path = write_job(tmp_path, script, {}, 180, 1, outputs=["mean_*"], **clock)
+    processes = run_chain(job_path, [{"steps": 90, "slices": 1, "step_multiple": 90}])
+    assert processes[-1].returncode == 2
+    assert "inside a month" in processes[-1].stderr

@@ -1,9 +1,14 @@
-"""A run whose states keep or drop unwritten restart files ends like one launch, or is refused."""
+"""A chain of launches equals the same launches in one directory, or is refused."""
 
+import json
+import random
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from support.shell_models import run_serial, write_job
+from support.command_models import read_files
+from support.shell_models import run_chain, run_serial, write_job
 
 # Names its restart after the year, and opens the pattern's last match.
 LAST_MATCH_SCRIPT = """total=0
@@ -13,54 +18,135 @@ echo $((total + $2 - $1)) > restart_$(($2 / 12 + OFFSET))"""
 # Writes one file in the first step of each year, and reads the previous year's in the last.
 PREVIOUS_YEAR_SCRIPT = """total=0; [ $1 = 0 ] || read total < restart_total
 step=$1; while [ $step != $2 ]; do
-  year=$((OFFSET + step / 12)); step=$((step + 1)); total=$((total + 1))
+  year=$((2000 + step / 12)); step=$((step + 1)); total=$((total + 1)); previous=0
   [ $((step % 12)) != 1 ] || echo $total > restart_$year
   if [ $((step % 12)) = 0 -a -f restart_$((year - 1)) ]; then
-    read previous < restart_$((year - 1)); total=$((total + previous))
+    read previous < restart_$((year - 1))
   fi
+  ACTION
 done; echo $total > restart_total"""
 
 
-@pytest.mark.parametrize(
-    ("script", "offset", "steps"),
-    [(LAST_MATCH_SCRIPT, 0, 144), (PREVIOUS_YEAR_SCRIPT, 2000, 48)],
-    ids=["kept", "dropped"],
-)
-def test_late_dependence_on_an_unwritten_file_is_refused(
-    script: str, offset: int, steps: int, tmp_path: Path
+def make_random_script(generator: random.Random, step_count: int) -> str:
+    """Its files are written at random steps, and read much later if they exist."""
+    total_name = generator.choice(["total", "step_$STEP", "time_$((STEP * 3600))"])
+    script = f"STEP=$1; total=1; [ $1 = 0 ] || read total < restart/{total_name}\n"
+    script += "while [ $STEP != $2 ]; do STEP=$((STEP + 1)); total=$((total * 3 % 1009)); late=0\n"
+    prefix = generator.choice(["part_", "part_00", "year_200"])
+    for index in range(4):
+        path = f"restart/{prefix}{index}"
+        write_step = generator.randint(1, step_count - 5)
+        read_step = generator.randint(write_step + 4, step_count)
+        variable = generator.choice(["total", "late"])  # Only the outputs have the second.
+        script += f"[ $STEP != {write_step} ] || echo $total > {path}\n"
+        script += f"if [ $STEP = {read_step} -a -f {path} ]; then read value < {path}\n"
+        script += f"  {variable}=$(({variable} + value)); fi\n"
+    return script + f"echo $total $late > out_$STEP; done; echo $total > restart/{total_name}"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_chain_of_runs_equals_the_same_launches_in_one_directory(seed: int, tmp_path: Path) -> None:
+    generator = random.Random(seed)
+    slice_counts = [generator.randint(1, 4) for _ in range(2)]
+    slice_counts.append(10 - sum(slice_counts))
+    script = make_random_script(generator, 20)
+    keys = {"state": ["restart/*"], "outputs": ["out_*"]}
+    first_count = slice_counts[0]
+    job_path = write_job(
+        tmp_path, script, {"restart/.keep": ""}, 2 * first_count, first_count, **keys
+    )
+    jobs = [{"steps": 2 * count, "slices": count, "step_multiple": 2} for count in slice_counts[1:]]
+    last_process = run_chain(job_path, jobs)[-1]
+    assert last_process.returncode == 0, last_process.stderr
+
+    manual = Path(shutil.copytree(tmp_path / "model", tmp_path / "manual"))
+    slice_directories = sorted(tmp_path.glob("run_*/slice_*"))
+    assert len(slice_directories) == 10
+    for index, directory in enumerate(slice_directories):
+        subprocess.run(["./run.sh", str(2 * index), str(2 * index + 2)], cwd=manual, check=True)
+        assert read_files(directory / "state", "restart/*") == read_files(manual, "restart/[!.]*")
+        assert read_files(directory / "outputs", "*") == read_files(manual, "out_*")
+        for path in manual.glob("out_*"):
+            path.unlink()
+
+
+def test_output_that_depends_on_an_old_restart_file_is_right(tmp_path: Path) -> None:
+    script = PREVIOUS_YEAR_SCRIPT.replace("ACTION", "echo $((total - previous)) > out_$step")
+    run_serial(write_job(tmp_path, script, {}, 48, 12, state=["restart_*"], outputs=["out_*"]))
+    assert (tmp_path / "result/slice_00011/outputs/out_48").read_text() == "23\n"
+
+
+def test_continuation_gets_the_old_restart_files_of_its_predecessor(tmp_path: Path) -> None:
+    script = PREVIOUS_YEAR_SCRIPT.replace("ACTION", "total=$((total + previous))")
+    job_path = write_job(tmp_path, script, {}, 20, 5, state=["restart_*"])
+    run_chain(job_path, [{"steps": 4, "slices": 2}])
+    assert (tmp_path / "run_1/slice_00001/state/restart_total").read_text() == "25\n"
+
+
+@pytest.mark.parametrize("needs_old_file", [False, True])
+def test_slice_that_opens_an_old_restart_file_by_mistake_is_refused(
+    needs_old_file: bool, tmp_path: Path
 ) -> None:
-    script = script.replace("OFFSET", str(offset))
-    job_path = write_job(tmp_path, script, {}, steps, 12, state=["restart_*"])
-    assert f"steps 0 to {steps} in 12 slices differ" in run_serial(job_path, exit_code=2)
+    """The last match is restart_9 once restart_10 exists."""
+    script = LAST_MATCH_SCRIPT.replace("OFFSET", "0")
+    if needs_old_file:
+        script += "\nif [ $1 = 0 ]; then echo 1 > restart_.ice; else read ice < restart_.ice; fi"
+    error = run_serial(write_job(tmp_path, script, {}, 144, 12, state=["restart_*"]), exit_code=2)
+    assert "steps 108 to 132 with a restart at step 120 differ" in error
 
 
-@pytest.mark.parametrize(
-    ("script", "offset", "steps", "name", "expected_total"),
-    [
-        (LAST_MATCH_SCRIPT, 10, 144, "restart_22", 144),
-        (LAST_MATCH_SCRIPT, 2000, 144, "restart_2012", 144),
-        (PREVIOUS_YEAR_SCRIPT, 0, 48, "restart_total", 88),
-    ],
-    ids=["kept", "dropped", "kept_and_read"],
-)
-def test_run_with_unwritten_files_that_equals_one_launch_completes(
-    script: str, offset: int, steps: int, name: str, expected_total: int, tmp_path: Path
+def test_continuation_of_one_slice_that_opens_an_old_restart_file_is_refused(
+    tmp_path: Path,
 ) -> None:
-    script = script.replace("OFFSET", str(offset))
-    run_serial(write_job(tmp_path, script, {}, steps, 12, state=["restart_*"]))
-    assert int((tmp_path / "result/slice_00011/state" / name).read_text()) == expected_total
+    script = LAST_MATCH_SCRIPT.replace("OFFSET", "0")
+    job_path = write_job(tmp_path, script, {}, 96, 8, state=["restart_*"])
+    processes = run_chain(job_path, [{"steps": 12, "slices": 1, "step_multiple": 12}] * 3)
+    assert (tmp_path / "run_1/slice_00000/state/restart_9").read_text() == "108\n"
+    assert "a placeholder in model.state" in processes[-1].stderr
 
 
-def test_late_dependence_on_a_file_that_is_named_after_its_step_is_refused(tmp_path: Path) -> None:
+@pytest.mark.parametrize("offset", [10, 2000])
+def test_model_that_opens_its_latest_restart_file_completes_in_short_launches(
+    offset: int, tmp_path: Path
+) -> None:
+    script = "[ $(($2 - $1)) -le 24 ] || exit 3\n" + LAST_MATCH_SCRIPT.replace(
+        "OFFSET", str(offset)
+    )
+    run_serial(write_job(tmp_path, script, {}, 144, 12, state=["restart_*"]))
+    assert (tmp_path / f"result/slice_00011/state/restart_{offset + 12}").read_text() == "144\n"
+
+
+def test_restart_file_that_is_rewritten_within_its_year_is_not_compared_later(
+    tmp_path: Path,
+) -> None:
+    """One launch across New Year leaves an earlier version of the old year's file than two do."""
+    script = LAST_MATCH_SCRIPT.replace("OFFSET", "2000")
+    script += "\nfor s in 1 13; do [ $1 -lt $s -a $s -le $2 ] && echo $s > mean_$s; done; :"
+    run_serial(write_job(tmp_path, script, {}, 20, 4, state=["restart_*"], outputs=["mean_*"]))
+    assert (tmp_path / "result/slice_00003/state/restart_2001").read_text() == "20\n"
+
+
+def test_late_dependence_on_a_file_that_is_named_after_its_step_is_right(tmp_path: Path) -> None:
     script = """total=0; [ $1 = 0 ] || read total < restart_$1
 step=$1; while [ $step != $2 ]; do step=$((step + 1)); total=$((total + 1))
   [ $step != 20 -o ! -f restart_8 ] || total=$((total + 100))
   [ $step != 8 ] || echo $total > restart_8
 done; echo $total > restart_$2"""
-    job_path = write_job(tmp_path, script, {}, 24, 12, state=["restart_*"])
-    assert "steps 0 to 24 in 12 slices differ" in run_serial(job_path, exit_code=2)
+    run_serial(write_job(tmp_path, script, {}, 24, 12, state=["restart_*"]))
+    assert (tmp_path / "result/slice_00011/state/restart_24").read_text() == "124\n"
 
 
-def test_placeholder_in_the_state_rule_avoids_the_launch_of_the_whole_run(tmp_path: Path) -> None:
-    script = "[ $(($2 - $1)) -lt 12 ] && echo $2 > restart_$2"
-    run_serial(write_job(tmp_path, script, {}, 12, 6, state=["restart_{{end_step}}"]))
+@pytest.mark.parametrize(
+    ("script", "pattern", "repeated_slice_count"),
+    [
+        ("echo $2 > restart_$2", "restart_{{end_step}}", 0),
+        ("echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid", "restart_*", 1),
+        ("echo $2 > restart_$2", "restart_*", 4),
+    ],
+)
+def test_slice_is_repeated_only_if_its_carried_files_have_new_names(
+    script: str, pattern: str, repeated_slice_count: int, tmp_path: Path
+) -> None:
+    run_chain(write_job(tmp_path, script, {}, 12, 6, state=[pattern]), [])
+    certificates = json.loads((tmp_path / "run_0/run.json").read_text())["slices"]
+    assert sum(entry["work"] for entry in certificates[1:]) == 2 * (5 + repeated_slice_count)

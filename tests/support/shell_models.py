@@ -1,5 +1,6 @@
 """Command models that are one shell script."""
 
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -33,26 +34,38 @@ def run_serial(job_path: Path, exit_code: int = 0, **environment: str) -> str:
     return Client(None, environment).run(*arguments, exit_code=exit_code).stderr
 
 
-def continue_pentad_model(directory: Path, step_multiple: int, argument: str) -> tuple[int, str]:
+def run_chain(
+    job_path: Path, continuations: list[dict[str, Any]]
+) -> list[subprocess.CompletedProcess[str]]:
+    """Solves the job into `run_0`, and each continuation into `run_1` etc., until one fails."""
+    directory = job_path.parent
+    client = Client(None, {})
+    processes = [client.run("serial", job_path, "--output", directory / "run_0")]
+    for index, keys in enumerate(continuations):
+        source = {"path": str(max(directory.glob(f"run_{index}/slice_*")))}
+        job = keys | {"continue_from": source, "model": {"directory": "model"}}
+        arguments = ["serial", write_command_job(directory / "next.toml", job)]
+        arguments += ["--output", directory / f"run_{index + 1}"]
+        processes.append(client.run(*arguments, exit_code=None))
+        if processes[-1].returncode != 0:
+            break
+    return processes
+
+
+def continue_pentad_model(
+    directory: Path, step_multiple: int, argument: str, last_step: int = 999
+) -> tuple[int, str]:
     """Continues a model with 5-day means by one slice from 2001-06-30, at which a mean ends.
 
     `argument` is a template that the script ignores. Returns the exit code and standard error.
     """
-    script = """first=$1; step=$1; while [ $step != $2 ]; do step=$((step + 1))
+    script = f"""[ $2 -le {last_step} ] || exit 3
+first=$1; step=$1; while [ $step != $2 ]; do step=$((step + 1))
   if [ $((step % 5)) = 0 ]; then echo $((step - first)) > mean_$step; first=$step; fi
 done; echo $2 > restart.txt"""
     command = ["./run.sh", "{{start_step}}", "{{end_step}}", argument]
     keys: dict[str, Any] = {"dt_s": 86400, "start_date": "2001-01-01", "command": command}
     job_path = write_job(directory, script, {}, 180, 1, outputs=["mean_*"], **keys)
-    client = Client(None, {})
-    client.run("serial", job_path, "--output", directory / "first")
-    job = {
-        "steps": step_multiple,
-        "slices": 1,
-        "step_multiple": step_multiple,
-        "continue_from": {"path": "first/slice_00000"},
-        "model": {"directory": "model"},
-    }
-    job_path = write_command_job(directory / "next.toml", job)
-    process = client.run("serial", job_path, "--output", directory / "second", exit_code=None)
+    job = {"steps": step_multiple, "slices": 1, "step_multiple": step_multiple}
+    process = run_chain(job_path, [job])[-1]
     return process.returncode, process.stderr

@@ -1,0 +1,98 @@
+#include "restart/dropped_files.h"
+
+#include <algorithm>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "restart/carried_files.h"
+#include "restart/launch_file.h"
+
+namespace parareal::restart {
+namespace {
+
+using Request = pb::InspectionRequest;
+
+struct RepeatedSlice {
+  LaunchFiles stored;    // As the run has computed it.
+  LaunchFiles complete;  // Its state also has the carried files.
+};
+
+// `slices` are the latest ones before the slice of `slice_index`, which has written `files`.
+Result<void> compare_with_one_launch(const SplitCheckContext& context, size_t slice_index,
+                                     const std::deque<RepeatedSlice>& slices,
+                                     const LaunchFiles& files) {
+  const std::vector<int64_t>& steps = context.options.boundary_steps;
+  const Result<LaunchFiles> whole =
+      context.run_launch(steps[slice_index - 1], steps[slice_index + 1],
+                         slices.size() > 1 ? &slices.front().complete : nullptr);
+  RETURN_IF_ERROR(whole);
+  std::vector<LaunchFile> state = whole->state;
+  std::erase_if(state, [&](const LaunchFile& file) {
+    return std::ranges::find(files.state, file.name, &LaunchFile::name) == files.state.end();
+  });
+  std::vector<LaunchFile> outputs = slices.back().stored.outputs;
+  outputs.insert(outputs.end(), files.outputs.begin(), files.outputs.end());
+  Result<std::string> difference =
+      context.compare_files(Request::OPERATION_COMPARE_STATES, files.state, state);
+  const bool has_equal_state = difference && difference->empty();
+  if (has_equal_state)
+    difference = context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, outputs, whole->outputs);
+  remove_files(*whole);
+  RETURN_IF_ERROR(difference);
+  if (difference->empty()) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "restarting changes the model's {}: the launch from step {} to {} needs a restart file that "
+      "the states of model_version=\"command\" lack, because a launch has not rewritten it: {}. "
+      "The slices from slice_index={} on are wrong. Submit the job again",
+      has_equal_state ? "outputs" : "state", steps[slice_index], steps[slice_index + 1],
+      *difference, slice_index);
+}
+
+// `slices` are the last two before the slice of `slice_index`, or all if there are fewer.
+Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slice_index,
+                                   const std::deque<RepeatedSlice>& slices) {
+  const int64_t start_step = context.options.boundary_steps[slice_index];
+  const int64_t end_step = context.options.boundary_steps[slice_index + 1];
+  const RepeatedSlice* previous = slices.empty() ? nullptr : &slices.back();
+  const Result<LaunchFiles> complete = context.run_launch(
+      start_step, end_step, previous ? &previous->complete : nullptr, "", {.carries_files = true});
+  if (!complete && !is_model_error(complete.error())) return complete.error();
+  const bool has_same_start = previous == nullptr || !has_carried_files(previous->complete.state);
+  if (complete && has_same_start) {
+    RepeatedSlice slice{*complete, *complete};
+    std::erase_if(slice.stored.state, [](const LaunchFile& file) { return file.is_carried; });
+    return slice;
+  }
+  const Result<LaunchFiles> stored =
+      context.run_launch(start_step, end_step, previous ? &previous->stored : nullptr);
+  RETURN_IF_ERROR(stored);
+  if (complete) {
+    const Result<bool> is_equal = has_equal_written_files(context, *stored, *complete);
+    RETURN_IF_ERROR(is_equal);
+    if (*is_equal) return RepeatedSlice{*stored, *complete};
+    remove_files(*complete);
+  }
+  if (!has_same_start)
+    RETURN_IF_ERROR(compare_with_one_launch(context, slice_index, slices, *stored));
+  return RepeatedSlice{*stored, *stored};  // The model is right without the carried files.
+}
+
+}  // namespace
+
+Result<void> check_dropped_files(const SplitCheckContext& context) {
+  std::deque<RepeatedSlice> slices;
+  for (size_t index = 0; index + 1 < context.options.boundary_steps.size(); ++index) {
+    const Result<RepeatedSlice> slice = repeat_slice(context, index, slices);
+    RETURN_IF_ERROR(slice);
+    slices.push_back(*slice);
+    if (slices.size() <= 2) continue;
+    remove_files(slices.front().stored);
+    remove_files(slices.front().complete);
+    slices.pop_front();
+  }
+  return {};
+}
+
+}  // namespace parareal::restart
