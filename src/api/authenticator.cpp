@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <ctime>
+#include <utility>
 
 #include "api/node_client.h"
 #include "job/data_set_name.h"
@@ -17,8 +19,8 @@ constexpr std::string_view kTokenPrefix = "prt_";
 constexpr size_t kTokenIdLength = 16;
 // A token in use is read again after this, so that its requests do not wait.
 constexpr std::chrono::milliseconds kRenewalAge{1000};
-// Bounds the quorum reads that clients without a valid token can cause.
-constexpr int64_t kMaxUnverifiedIdCount = 32;
+// Bounds the concurrent quorum reads that clients without a valid token can cause.
+constexpr int kMaxUnverifiedIdCount = 32;
 
 std::string extract_token(std::string_view authorization) {
   if (!boost::istarts_with(authorization, kScheme)) return {};
@@ -59,6 +61,13 @@ Principal make_principal(const pb::DataSet& record) {
           record.owner()};
 }
 
+Authenticator::Clock::time_point Authenticator::get_boot_time() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Clock::time_point(std::chrono::seconds(time.tv_sec) +
+                           std::chrono::nanoseconds(time.tv_nsec));
+}
+
 Authenticator::Authenticator(std::string_view cluster_token, Backend& backend,
                              std::function<Clock::time_point()> get_time)
     : cluster_token_digest_(compute_digest(cluster_token)),
@@ -90,26 +99,34 @@ void Authenticator::authenticate(std::string_view authorization,
 
 void Authenticator::read_record(const std::string& token_id,
                                 const Callback<pb::DataSet>& callback) {
-  const auto is_unverified = [](const auto& entry) { return !entry.second.record; };
-  if (!entries_by_id_.contains(token_id) &&
-      std::ranges::count_if(entries_by_id_, is_unverified) >= kMaxUnverifiedIdCount) {
-    return callback(make_error(ErrorCode::kUnavailable,
-                               "this node has reached its limit of {} concurrent token checks",
-                               kMaxUnverifiedIdCount));
-  }
   const Clock::time_point now = get_time_();
   Entry& entry = entries_by_id_[token_id];
   const Clock::duration age = entry.record ? now - entry.read_start_time : Clock::duration::max();
   const bool needs_lookup =
       age >= kRenewalAge && (!entry.lookup || now - entry.lookup->start_time >= kTokenLease);
-  if (needs_lookup) entry.lookup = std::make_shared<Lookup>(Lookup{now});
+  if (needs_lookup) entry.lookup = std::make_shared<Lookup>(Lookup{now, !entry.record});
   const std::shared_ptr<Lookup> lookup = entry.lookup;
   if (age < kTokenLease) {
     callback(*entry.record);
   } else {
     lookup->callbacks.push_back(callback);
   }
-  if (needs_lookup) start_lookup(token_id, lookup);
+  if (!needs_lookup) return;
+  if (!lookup->is_unverified) return start_lookup(token_id, lookup);
+  queued_lookups_.emplace_back(token_id, lookup);
+  start_queued_lookups();
+}
+
+void Authenticator::start_queued_lookups() {
+  // A lookup may end before start_lookup returns.
+  if (std::exchange(is_starting_lookups_, true)) return;
+  while (unverified_count_ < kMaxUnverifiedIdCount && !queued_lookups_.empty()) {
+    const auto [token_id, lookup] = std::move(queued_lookups_.front());
+    queued_lookups_.pop_front();
+    ++unverified_count_;
+    start_lookup(token_id, lookup);
+  }
+  is_starting_lookups_ = false;
 }
 
 void Authenticator::start_lookup(const std::string& token_id,
@@ -135,6 +152,9 @@ void Authenticator::end_lookup(const std::string& token_id, const std::shared_pt
   }
   if (!entry.record && !entry.lookup) entries_by_id_.erase(token_id);
   for (const Callback<pb::DataSet>& callback : lookup->callbacks) callback(record);
+  if (!lookup->is_unverified) return;
+  --unverified_count_;
+  start_queued_lookups();
 }
 
 }  // namespace parareal::api

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -30,8 +31,11 @@ class Authenticator {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // Unlike Clock::now, it includes the time for which the host was suspended.
+  static Clock::time_point get_boot_time();
+
   Authenticator(std::string_view cluster_token, Backend& backend,
-                std::function<Clock::time_point()> get_time = Clock::now);
+                std::function<Clock::time_point()> get_time = get_boot_time);
 
   // `authorization` is the value of that header.
   bool has_cluster_token(std::string_view authorization) const;
@@ -41,6 +45,7 @@ class Authenticator {
  private:
   struct Lookup {
     Clock::time_point start_time;
+    bool is_unverified;  // No earlier read has found the token.
     std::vector<Callback<pb::DataSet>> callbacks{};
   };
   struct Entry {
@@ -50,6 +55,7 @@ class Authenticator {
   };
 
   void read_record(const std::string& token_id, const Callback<pb::DataSet>& callback);
+  void start_queued_lookups();
   void start_lookup(const std::string& token_id, const std::shared_ptr<Lookup>& lookup);
   void end_lookup(const std::string& token_id, const std::shared_ptr<Lookup>& lookup,
                   const Result<pb::DataSet>& record);
@@ -58,6 +64,11 @@ class Authenticator {
   Backend& backend_;
   const std::function<Clock::time_point()> get_time_;
   std::map<std::string, Entry> entries_by_id_;
+  // The unverified lookups that have not begun, with their token IDs. Each holds a connection, so
+  // the server's limit of connections bounds their number.
+  std::deque<std::pair<std::string, std::shared_ptr<Lookup>>> queued_lookups_;
+  int unverified_count_ = 0;  // Of those that have begun.
+  bool is_starting_lookups_ = false;
 };
 
 }  // namespace parareal::api

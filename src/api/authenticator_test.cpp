@@ -102,5 +102,19 @@ TEST_F(AuthenticatorTest, UnknownIdsCauseBoundedReadsAndDoNotBlockAKnownToken) {
   EXPECT_TRUE(outcome->value());
 }
 
+TEST_F(AuthenticatorTest, FirstUseOfATokenWaitsBehindUnknownIds) {
+  constexpr int kUnknownIdCount = 100;
+  for (int index = 0; index < kUnknownIdCount; ++index)
+    send_token(format_token(fmt::format("{:016x}", index), secret));
+  const Outcome outcome = send_token(token);
+  for (int index = 0; index < kUnknownIdCount; ++index) {
+    ASSERT_FALSE(outcome->has_value());
+    ASSERT_LE(backend.deferred_requests.size(), index + 32);
+    fail_read(index, ErrorCode::kNotFound);
+  }
+  answer_read(kUnknownIdCount);
+  EXPECT_TRUE(outcome->value());
+}
+
 }  // namespace
 }  // namespace parareal::api

@@ -44,6 +44,28 @@ void authorize_run(Backend& backend, const Request& request, const Callback<Requ
   });
 }
 
+// Passes on the ID of the data set with that name or ID, if `principal` may change it.
+void authorize_data_set(Backend& backend, const Principal& principal, const std::string& key,
+                        const Callback<std::string>& callback) {
+  Result<pb::ClientRequest> lookup = address_data_set(key);
+  if (!lookup) return callback(lookup.error());
+  lookup->mutable_data_set()->mutable_get();
+  read_owned_object(backend, *lookup, [=](const Result<std::optional<pb::RunStatus>>& record) {
+    if (!record) return callback(record.error());
+    if (!*record) return callback(key);
+    const pb::DataSet& data_set = (*record)->data_set().data_set();
+    const Result<void> checked =
+        data_set.has_access_token()
+            ? principal.check_role(pb::TOKEN_ROLE_OPERATOR, "a change of a token")
+            : principal.check_owner(data_set.owner(), fmt::format("data set {:?}", key));
+    if (!checked) return callback(checked.error());
+    // Only a revocation waits for the token's leases.
+    if (data_set.has_access_token())
+      return callback(make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", key));
+    callback((*record)->run_id());
+  });
+}
+
 }  // namespace
 
 void authorize_request(Backend& backend, Access access, std::string_view operation, Request request,
@@ -67,24 +89,21 @@ void authorize_request(Backend& backend, Access access, std::string_view operati
                      });
 }
 
-void authorize_data_set(Backend& backend, const Principal& principal, const std::string& key,
-                        const Callback<std::string>& callback) {
-  Result<pb::ClientRequest> lookup = address_data_set(key);
-  if (!lookup) return callback(lookup.error());
-  lookup->mutable_data_set()->mutable_get();
-  read_owned_object(backend, *lookup, [=](const Result<std::optional<pb::RunStatus>>& record) {
-    if (!record) return callback(record.error());
-    if (!*record) return callback(key);
-    const pb::DataSet& data_set = (*record)->data_set().data_set();
-    const Result<void> checked =
-        data_set.has_access_token()
-            ? principal.check_role(pb::TOKEN_ROLE_OPERATOR, "a change of a token")
-            : principal.check_owner(data_set.owner(), fmt::format("data set {:?}", key));
-    if (!checked) return callback(checked.error());
-    // Only a revocation waits for the token's leases.
-    if (data_set.has_access_token())
-      return callback(make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", key));
-    callback((*record)->run_id());
+void authorize_import(Backend& backend, const Principal& principal, const std::string& name,
+                      const Callback<int>& callback) {
+  pb::ClientRequest lookup;
+  lookup.mutable_data_set()->set_name(name);
+  lookup.mutable_data_set()->mutable_get();
+  backend.send_request(lookup, [=](const pb::ClientResponse& answer) {
+    const auto code = static_cast<ErrorCode>(answer.error_code());
+    if (answer.error_code() != 0 && code != ErrorCode::kNotFound)
+      return callback(Error{code, answer.error_message()});
+    if (answer.has_run()) {
+      const Result<void> checked = principal.check_owner(answer.run().data_set().data_set().owner(),
+                                                         fmt::format("data set {:?}", name));
+      if (!checked) return callback(checked.error());
+    }
+    callback(answer.data_set_generation());
   });
 }
 

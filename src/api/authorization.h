@@ -19,8 +19,8 @@ enum class Access {
 void authorize_request(Backend& backend, Access access, std::string_view operation, Request request,
                        const Callback<Request>& callback);
 
-// Passes on the ID of the data set with that name or ID, if `principal` may change it.
-void authorize_data_set(Backend& backend, const Principal& principal, const std::string& key,
-                        const Callback<std::string>& callback);
+// Passes on the generation of `name`, if that has no data set, or one that `principal` may change.
+void authorize_import(Backend& backend, const Principal& principal, const std::string& name,
+                      const Callback<int>& callback);
 
 }  // namespace parareal::api

@@ -2,6 +2,10 @@
 // operand here is a named variable.
 #include "api/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/read.hpp>
@@ -38,6 +42,9 @@ constexpr std::chrono::seconds kDeadlineCheckInterval{1};
 // How long the unread rest of a refused request is discarded. Closing earlier would reset the
 // connection, and a client that is still sending would never see the response.
 constexpr std::chrono::seconds kLingerTimeout{5};
+// A client that only shuts down its output still awaits the response, and a node that runs has
+// begun its change by then.
+constexpr uint32_t kMinAbandonedRequestAgeMs = 100;
 constexpr auto kReturnError = asio::as_tuple(use_awaitable);
 
 // The completion condition asio::transfer_all, without its limit of 64 KiB per system call.
@@ -64,6 +71,20 @@ awaitable<Result<Value>> await_callback(const std::function<void(Callback<Value>
   });
   if (!rendezvous->result) co_await rendezvous->timer.async_wait(kReturnError);
   co_return *std::move(rendezvous->result);
+}
+
+// The kernel also receives the request and the end of the stream while this process is paused.
+Result<void> check_client_waits(tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof(info);
+  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0 ||
+      info.tcpi_state == TCP_ESTABLISHED || info.tcpi_last_data_recv < kMinAbandonedRequestAgeMs) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the request was not executed, since its connection is closed and it was sent "
+                    "{} ms ago; repeat it, and keep the connection open",
+                    info.tcpi_last_data_recv);
 }
 
 Response refuse_body_size(uint64_t limit_bytes) {
@@ -289,6 +310,16 @@ class Connection {
       routed.request.body = std::move(parser.get().body());
     }
     keeps_alive_ = is_authenticated && allows_reuse(parser);
+    // An endpoint's callbacks may outlive this connection.
+    const auto socket = std::make_shared<tcp::socket*>(&get_socket());
+    routed.request.check_client = [weak_socket = std::weak_ptr(socket)]() -> Result<void> {
+      if (const auto locked_socket = weak_socket.lock()) return check_client_waits(**locked_socket);
+      return Error{ErrorCode::kUnavailable, "the connection is closed"};
+    };
+    if (!is_read_request_) {
+      const Result<void> checked = routed.request.check_client();
+      if (!checked) co_return make_error_response(checked.error());
+    }
 
     deadline_ = Clock::time_point::max();  // The backend always answers.
     const std::function start = [&](const Responder& respond) {

@@ -67,7 +67,7 @@ Result<void> change_control(Service& service, const Request& request, JsonReader
                                    versioned_change, respond));
   };
   send_node_request(service.backend, query,
-                    forward_errors<pb::ClientResponse>(respond, handle_run));
+                    forward_lookup_errors<pb::ClientResponse>(request, respond, handle_run));
   return {};
 }
 

@@ -191,15 +191,14 @@ Result<void> open_data_set(Service& service, const Request& request, const Respo
     lookup.mutable_data_set()->set_data_set_id(answer.run().run_id());
     respond_with_data_set(service, lookup, /*includes_blobs=*/true, respond);
   };
-  // Opening an existing data set changes it.
-  authorize_data_set(service.backend, request.principal, node_request.data_set().name(),
-                     [=, &service](const Result<std::string>& data_set_id) {
-                       if (!data_set_id && data_set_id.error().code != ErrorCode::kNotFound)
-                         return respond(data_set_id.error());
-                       send_node_request(
-                           service.backend, node_request,
-                           forward_errors<pb::ClientResponse>(respond, handle_answer));
-                     });
+  const auto open_generation = [&service, node_request, respond, handle_answer](int generation) {
+    pb::ClientRequest bounded_request = node_request;
+    bounded_request.mutable_data_set()->mutable_open()->set_max_generation(generation);
+    send_node_request(service.backend, bounded_request,
+                      forward_errors<pb::ClientResponse>(respond, handle_answer));
+  };
+  authorize_import(service.backend, request.principal, node_request.data_set().name(),
+                   forward_lookup_errors<int>(request, respond, open_generation));
   return {};
 }
 
@@ -219,12 +218,26 @@ Result<void> get_data_set(Service& service, const Request& request, const Respon
 Result<void> delete_data_set(Service& service, const Request& request, const Responder& respond) {
   Result<pb::ClientRequest> node_request = address_data_set(request.path_parameters.at("data_set"));
   RETURN_IF_ERROR(node_request);
-  node_request->mutable_data_set()->mutable_delete_data_set();
+  node_request->mutable_data_set()->mutable_delete_data_set()->set_is_dry_run(true);
   const auto handle_answer = [respond](const pb::ClientResponse&) {
     respond(make_json_response({{"deleted", true}}));
   };
+  // A compute node repeats its requests, so the one that deletes must not look up the runs again.
+  const auto handle_dry_run = [&service, node_request, respond,
+                               handle_answer](const pb::ClientResponse& answer) {
+    pb::ClientRequest change = *node_request;
+    pb::DataSetRequest::Delete& deletion = *change.mutable_data_set()->mutable_delete_data_set();
+    deletion.clear_is_dry_run();
+    if (answer.run().has_data_set()) {
+      const pb::DataSet& data_set = answer.run().data_set().data_set();
+      deletion.set_reference_version(data_set.reference_version());
+      *deletion.mutable_stale_references() = data_set.references();
+    }
+    send_node_request(service.backend, change,
+                      forward_errors<pb::ClientResponse>(respond, handle_answer));
+  };
   send_node_request(service.backend, *node_request,
-                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+                    forward_lookup_errors<pb::ClientResponse>(request, respond, handle_dry_run));
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include "api/request_queue.h"
 #include "api/status_json.h"
 #include "job/json_reader.h"
+#include "protocol/record/ensemble_membership.h"
 
 namespace parareal::api {
 namespace {
@@ -58,11 +59,22 @@ json format_ensemble(const Ensemble& ensemble, bool includes_members) {
   std::map<std::string_view, int> state_counts;
   int member_count = 0;
   json statuses = json::array();
+  // A repeated submission adds settings only to the run of its request ID, not to that one's
+  // retries.
+  std::map<int, pb::EnsembleMember> memberships;
+  if (includes_members) {
+    for (const auto& [index, run] : members) memberships[index] = run->ensemble();
+    for (const pb::RunStatus& run : ensemble.runs)
+      add_member_settings(run.ensemble(), memberships[run.ensemble().member_index()]);
+  }
   for (const pb::RunStatus* run : std::views::values(members)) {
     ++state_counts[format_run_state(*run)];
     // A repeated submission may have added members.
     member_count = std::max(member_count, run->ensemble().member_count());
-    if (includes_members) statuses.push_back(format_run(*run));
+    if (!includes_members) continue;
+    pb::RunStatus status = *run;
+    *status.mutable_ensemble() = memberships.at(run->ensemble().member_index());
+    statuses.push_back(format_run(status));
   }
   if (std::ssize(members) < member_count) state_counts["missing"] = member_count - members.size();
   const pb::RunStatus& first = ensemble.runs.front();
@@ -201,7 +213,7 @@ Result<void> cancel_ensemble(Service& service, const Request& request, const Res
     cancel_members(service, std::move(ensemble), *run_ids, respond);
   };
   load_ensemble(service, request.path_parameters.at("ensemble"),
-                forward_errors<Ensemble>(respond, handle_ensemble));
+                forward_lookup_errors<Ensemble>(request, respond, handle_ensemble));
   return {};
 }
 

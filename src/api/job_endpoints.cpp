@@ -107,7 +107,8 @@ void submit_complete_job(Service& service, const Submission& submission, pb::Job
   send_run_request(service, request, forward_errors<pb::ClientResponse>(respond, handle_answer));
 }
 
-void validate_and_submit_job(Service& service, const Submission& submission, const pb::Job& job) {
+void validate_and_submit_job(Service& service, const Submission& submission, const pb::Job& job,
+                             bool has_run = false) {
   const auto divergence_error = std::make_shared<std::string>();
   const auto handle_jobs = [&service, submission, divergence_error](std::vector<pb::Job> jobs) {
     Result<void> checked = consume_job_conditions(jobs.front());
@@ -123,12 +124,23 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
           std::bind_front(submit_complete_job, std::ref(service), submission, jobs.front()));
     });
   };
+  const auto handle_result = [&service, submission, job, has_run,
+                              handle_jobs](Result<std::vector<pb::Job>> jobs) {
+    if (jobs) return handle_jobs(*std::move(jobs));
+    if (has_run || !jobs.error().message.starts_with(kSlotsErrorPrefix))
+      return submission.respond(jobs.error());
+    // The nodes that could solve an existing run may have left since.
+    refuse_new_run(service, submission, jobs.error(), [&service, submission, job] {
+      validate_and_submit_job(service, submission, job, /*has_run=*/true);
+    });
+  };
   service.validator.complete_jobs(
-      {job}, forward_errors<std::vector<pb::Job>>(submission.respond, handle_jobs),
+      {job}, handle_result,
       [defaults = submission.omitted_defaults, divergence_error](const CompletedProblem& problem) {
         *divergence_error = problem.divergence_error;
         *defaults = problem.omitted_defaults;
-      });
+      },
+      /*checks_slots=*/!has_run);
 }
 
 void submit_job(Service& service, const std::string& request_id, const pb::Job& given_job,
@@ -158,6 +170,27 @@ void submit_job(Service& service, const std::string& request_id, const pb::Job& 
                                         forward_errors<OptionalRun>(respond, handle_predecessor));
 }
 
+// A repeated ensemble names a member whose first run is deleted by the request ID of its retry.
+void adopt_retry_source(Service& service, const std::string& request_id, pb::Job job,
+                        const Callback<pb::Job>& callback) {
+  if (!job.has_ensemble() || check_reserved_id(request_id, /*retried_run_id=*/""))
+    return callback(std::move(job));
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(compute_run_id(request_id));
+  request.mutable_get_run()->set_include_job(true);
+  const auto handle_run = [job, callback](const Result<pb::ClientResponse>& answer) mutable {
+    if (!answer && answer.error().code != ErrorCode::kNotFound) return callback(answer.error());
+    if (answer && answer->run().ensemble().ensemble_id() == job.ensemble().ensemble_id()) {
+      const pb::Job& retry = answer->run().job();
+      *job.mutable_retry_source() = retry.retry_source();
+      job.set_priority(retry.priority());
+      job.set_retention_days(retry.retention_days());
+    }
+    callback(std::move(job));
+  };
+  send_node_request(service.backend, request, handle_run);
+}
+
 // Completes one job at a time, so that a plan holds only one complete job and one predecessor.
 class PlanValidation : public std::enable_shared_from_this<PlanValidation> {
  public:
@@ -166,6 +199,7 @@ class PlanValidation : public std::enable_shared_from_this<PlanValidation> {
       : service_(service),
         jobs_(std::move(jobs)),
         respond_(respond),
+        checks_nodes_(!options.includes_jobs && !options.solve_slot_count),
         plan_(std::make_shared<Plan>(service, options, respond)) {}
 
   void start_validation(const pb::ClusterStatus& cluster) {
@@ -210,6 +244,17 @@ class PlanValidation : public std::enable_shared_from_this<PlanValidation> {
     pb::Job& job = jobs->front();
     Result<void> checked = consume_job_conditions(job);
     if (checked) checked = check_store(store_names_, job);
+    if (!checked || !checks_nodes_) return accept_job(std::move(job), checked);
+    pb::ClientRequest request;
+    request.mutable_submit()->set_is_dry_run(true);
+    *request.mutable_submit()->mutable_job() = job;
+    send_node_request(service_.backend, request,
+                      [self = shared_from_this(), job](const Result<pb::ClientResponse>& answer) {
+                        self->accept_job(job, answer ? Result<void>() : answer.error());
+                      });
+  }
+
+  void accept_job(pb::Job job, Result<void> checked) {
     if (checked) checked = plan_->add_job(std::move(job));
     if (!checked) return refuse_job(checked.error());
     ++job_index_;
@@ -221,6 +266,8 @@ class PlanValidation : public std::enable_shared_from_this<PlanValidation> {
   Service& service_;
   std::vector<pb::Job> jobs_;
   const Responder respond_;
+  // False if the client asks for another fleet, or only for the complete jobs.
+  const bool checks_nodes_;
   const std::shared_ptr<Plan> plan_;
   std::set<std::string> store_names_;
   size_t job_index_ = 0;
@@ -302,8 +349,12 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   const auto handle_job = [&service, request_id, respond](const pb::Job& resolved_job) {
     submit_job(service, request_id, resolved_job, respond);
   };
-  resolve_predecessor_slice(service.backend, *job, request_id,
-                            forward_errors<pb::Job>(respond, handle_job));
+  const auto resolve_job = [&service, request_id, respond, handle_job](const pb::Job& given_job) {
+    resolve_predecessor_slice(service.backend, given_job, request_id,
+                              forward_errors<pb::Job>(respond, handle_job));
+  };
+  adopt_retry_source(service, request_id, *std::move(job),
+                     forward_errors<pb::Job>(respond, resolve_job));
   return {};
 }
 

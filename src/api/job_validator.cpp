@@ -31,9 +31,9 @@ Result<void> check_slots_per_solve(const pb::Problem& problem, const pb::Cluster
   }
   if (problem.slots_per_solve() <= max_slot_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "slots_per_solve={} does not fit on any node; expected at most {}, the largest "
+                    "{}{} does not fit on any node; expected at most {}, the largest "
                     "solve_slots in the cluster",
-                    problem.slots_per_solve(), max_slot_count);
+                    kSlotsErrorPrefix, problem.slots_per_solve(), max_slot_count);
 }
 
 // Whether the job states the CPU class, on which the bits of its described initial state depend.
@@ -45,7 +45,6 @@ bool has_cpu_dependent_state(const CompletedProblem& completed) {
 
 Result<CompletedProblem> fit_problem_to_cluster(CompletedProblem completed,
                                                 const pb::ClusterStatus& cluster) {
-  RETURN_IF_ERROR(check_slots_per_solve(completed.problem, cluster));
   const auto self =
       std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
   // A client would perturb that state.
@@ -96,8 +95,7 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
       needs_description ? &Backend::complete_described_problem : &Backend::complete_problem;
   (backend.*complete_problem)(submitted_problem, [&backend, model = submitted_problem.model(),
                                                   callback](Result<CompletedProblem> problem) {
-    if (problem && problem->problem.slots_per_solve() <= 1 && !needs_cpu_class(problem->problem) &&
-        !has_cpu_dependent_state(*problem))
+    if (problem && !needs_cpu_class(problem->problem) && !has_cpu_dependent_state(*problem))
       return callback(std::move(problem));
     get_cluster_status(
         backend, [problem, model, callback](const Result<pb::ClusterStatus>& cluster) {
@@ -135,17 +133,29 @@ void complete_job_problem(Backend& backend, const pb::Job& job,
   complete_and_check_problem(backend, job.problem(), needs_description, handle_result);
 }
 
+// Passes `completed` on unless it needs more slots than any node has.
+void check_problem_fits(Backend& backend, Result<CompletedProblem> completed,
+                        const Callback<CompletedProblem>& callback) {
+  if (!completed || completed->problem.slots_per_solve() <= 1)
+    return callback(std::move(completed));
+  get_cluster_status(backend, [completed, callback](const Result<pb::ClusterStatus>& cluster) {
+    if (!cluster) return callback(cluster.error());
+    const Result<void> checked = check_slots_per_solve(completed->problem, *cluster);
+    callback(checked ? completed : checked.error());
+  });
+}
+
 }  // namespace
 
 void JobValidator::complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
-                                 ProblemObserver observe_problem) {
+                                 ProblemObserver observe_problem, bool checks_slots) {
   if (get_batch_count() >= kMaxQueuedValidationCount) {
     return callback(make_error(ErrorCode::kUnavailable,
                                "this node has reached its limit of {} queued submissions and plans",
                                kMaxQueuedValidationCount));
   }
   queue_.push_back(std::make_shared<Batch>(
-      Batch{std::move(jobs), std::move(callback), std::move(observe_problem)}));
+      Batch{std::move(jobs), std::move(callback), std::move(observe_problem), checks_slots}));
   start_validations();
 }
 
@@ -167,7 +177,11 @@ void JobValidator::start_validations() {
                              handle_result(batch, problem);
                            });
     };
-    complete_job_problem(backend_, batch->jobs[batch->completed_count], handle_problem);
+    complete_job_problem(backend_, batch->jobs[batch->completed_count],
+                         [this, batch, handle_problem](Result<CompletedProblem> problem) {
+                           if (!batch->checks_slots) return handle_problem(std::move(problem));
+                           check_problem_fits(backend_, std::move(problem), handle_problem);
+                         });
   }
 }
 

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <deque>
+#include <string_view>
 #include <vector>
 
 #include "api/backend.h"
 
 namespace parareal::api {
+
+// Begins the error for a job that needs more slots than any node has.
+inline constexpr std::string_view kSlotsErrorPrefix = "slots_per_solve=";
 
 // Each validation creates a model in a worker process, so only a few run at once.
 class JobValidator {
@@ -17,9 +21,10 @@ class JobValidator {
 
   // Completes the problem of each of `jobs`, which is not empty. With several jobs, an error names
   // the index of its job. Fails at once with kUnavailable if the queue is full. `observe_problem`,
-  // if set, gets each job's result before `callback` runs.
+  // if set, gets each job's result before `callback` runs. With `checks_slots`, a job is refused if
+  // its slots_per_solve exceeds every node's.
   void complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
-                     ProblemObserver observe_problem = {});
+                     ProblemObserver observe_problem = {}, bool checks_slots = true);
 
   size_t get_batch_count() const { return queue_.size() + running_count_; }
 
@@ -28,6 +33,7 @@ class JobValidator {
     std::vector<pb::Job> jobs;
     Callback<std::vector<pb::Job>> callback;
     ProblemObserver observe_problem;
+    bool checks_slots;
     size_t completed_count = 0;
   };
 

@@ -20,6 +20,9 @@ struct Request {
   bool is_authenticated = false;
   Principal principal;  // Valid if is_authenticated.
   std::string body;
+  // Fails if the client has stopped waiting for the response. It may then have repeated the request
+  // on another node and made later changes, so call it between resolving a name and the change.
+  std::function<Result<void>()> check_client = [] { return Result<void>(); };
 };
 
 struct Response {
@@ -47,6 +50,17 @@ Callback<Value> forward_errors(const Responder& respond, Continuation continuati
     if (!result) return respond(result.error());
     continuation(*std::move(result));
   };
+}
+
+// As forward_errors, for the lookup that precedes a change. Applies request.check_client after it.
+template <typename Value, typename Continuation>
+Callback<Value> forward_lookup_errors(const Request& request, const Responder& respond,
+                                      Continuation continuation) {
+  return forward_errors<Value>(respond, [check_client = request.check_client, respond,
+                                         continuation = std::move(continuation)](Value value) {
+    if (const Result<void> checked = check_client(); !checked) return respond(checked.error());
+    continuation(std::move(value));
+  });
 }
 
 }  // namespace parareal::api

@@ -97,11 +97,14 @@ class Retry : public std::enable_shared_from_this<Retry> {
 
   void retry_continuation(const pb::RunStatus& run, const std::string& predecessor_run_id,
                           const Completion& complete) {
-    const auto handle_run = [this, run_id = run.run_id(),
+    const auto handle_run = [this, run_id = run.run_id(), predecessor_run_id,
                              complete](const Result<pb::ClientResponse>& answer) {
+      if (answer && answer->run().predecessor_run_id() != predecessor_run_id &&
+          has_lost_predecessor(answer->run())) {
+        return handle_earlier_retry(answer->run(), predecessor_run_id, complete);
+      }
       if (answer) {
-        continuations_.push_back(format_run(answer->run()));
-        queue_->add_step(std::bind_front(&Retry::find_continuations, this, answer->run()));
+        add_continuation(answer->run());
       } else if (answer.error().code == ErrorCode::kUnavailable) {
         return complete(answer.error());
       } else {
@@ -113,6 +116,28 @@ class Retry : public std::enable_shared_from_this<Retry> {
         service_.backend,
         make_retry_request(run.run_id(), format_retry_request_id(run.run_id()), predecessor_run_id),
         handle_run);
+  }
+
+  // `retry` awaits another retry of the same run. It is retried in turn if that one has failed too.
+  void handle_earlier_retry(const pb::RunStatus& retry, const std::string& predecessor_run_id,
+                            const Completion& complete) {
+    if (!retry.is_queued()) return fail_continuation(retry, predecessor_run_id, complete);
+    pb::ClientRequest request;
+    request.mutable_get_run()->set_run_id(retry.predecessor_run_id());
+    const auto handle_run = [this, retry, predecessor_run_id,
+                             complete](const Result<pb::ClientResponse>& answer) {
+      if (!answer && answer.error().code != ErrorCode::kNotFound) return complete(answer.error());
+      if (!answer || (!is_active(answer->run()) && answer->run().state() != pb::RUN_STATE_COMPLETE))
+        return fail_continuation(retry, predecessor_run_id, complete);
+      add_continuation(retry);
+      complete({});
+    };
+    send_node_request(service_.backend, request, handle_run);
+  }
+
+  void add_continuation(const pb::RunStatus& retry) {
+    continuations_.push_back(format_run(retry));
+    queue_->add_step(std::bind_front(&Retry::find_continuations, this, retry));
   }
 
   void add_warning(const std::string& run_id, const Error& error) {

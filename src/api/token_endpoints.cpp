@@ -146,8 +146,9 @@ Result<void> revoke_token(Service& service, const Request& request, const Respon
     send_node_request(service.backend, deletion,
                       forward_errors<pb::ClientResponse>(respond, await_leases));
   };
-  return read_token(service, request,
-                    forward_errors<std::optional<pb::RunStatus>>(respond, handle_record));
+  return read_token(
+      service, request,
+      forward_lookup_errors<std::optional<pb::RunStatus>>(request, respond, handle_record));
 }
 
 }  // namespace parareal::api

@@ -117,3 +117,27 @@ def test_deletions_through_a_compute_node_spare_later_objects(
         lambda: any(cluster.send_request(0, "GET", path).status == 404 for path in paths),
         8 * HEARTBEAT_INTERVAL_S,
     )
+
+
+def test_paused_node_drops_the_changes_of_a_client_that_has_failed_over(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    objects = {"/v1/data-sets": {"name": "forcing"}, "/v1/tokens": {"name": "ana"}}
+    for path, body in objects.items():
+        send_until_acknowledged(cluster, 0, "POST", path, body)
+    paths = [f"{path}/{body['name']}" for path, body in objects.items()]
+    cluster.signal_node(4, signal.SIGSTOP)
+    try:
+        for path in paths:
+            assert cluster.send_request(4, "DELETE", path, timeout_s=0.2).status == 0
+            send_until_acknowledged(cluster, 0, "DELETE", path)
+        for path, body in objects.items():
+            send_until_acknowledged(cluster, 0, "POST", path, body)
+    finally:
+        cluster.signal_node(4, signal.SIGCONT)
+    send_until_acknowledged(cluster, 4, "GET", "/v1/runs?brief=1")
+    assert not poll_until(
+        lambda: any(cluster.send_request(0, "GET", path).status == 404 for path in paths),
+        8 * HEARTBEAT_INTERVAL_S,
+    )

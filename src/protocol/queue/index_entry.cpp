@@ -39,6 +39,11 @@ double compute_nominal_work(const pb::Job& job) {
                   kStepTimeUsPerStateByte * static_cast<double>(problem.state_size_bytes()));
 }
 
+const pb::EnsembleMember* find_ensemble_member(const pb::RunDefinition& definition) {
+  if (definition.has_ensemble()) return &definition.ensemble();
+  return definition.job().has_ensemble() ? &definition.job().ensemble() : nullptr;
+}
+
 pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition) {
   const pb::Job& job = definition.job();
   pb::RunIndexEntry entry;
@@ -48,8 +53,8 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition) {
   entry.set_deadline_at_ms(job.deadline_at_ms());
   entry.set_is_deadline_infeasible(job.is_deadline_infeasible());
   entry.set_submitted_at_ms(definition.submitted_at_ms());
-  if (job.has_ensemble()) {
-    *entry.mutable_ensemble() = job.ensemble();
+  if (const pb::EnsembleMember* member = find_ensemble_member(definition)) {
+    *entry.mutable_ensemble() = *member;
     entry.mutable_ensemble()->clear_settings_json();
   }
   if (job.has_retry_source()) *entry.mutable_retry_source() = job.retry_source();

@@ -32,4 +32,7 @@ bool matches_filter(const pb::RunFilter& filter, const std::string& run_id,
 // A held run also counts as queued.
 bool matches_state(const pb::RunFilter& filter, std::string_view state_name);
 
+// Null if the run belongs to no ensemble.
+const pb::EnsembleMember* find_ensemble_member(const pb::RunDefinition& definition);
+
 }  // namespace parareal

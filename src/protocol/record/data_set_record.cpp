@@ -53,6 +53,8 @@ bool add_reference(pb::RunDefinition& definition, const pb::DataSetReference& re
   if (known != references.end()) references.erase(known);
   erase_deleted_runs(*definition.mutable_data_set(), catalog);
   *references.Add() = reference;
+  definition.mutable_data_set()->set_reference_version(definition.data_set().reference_version() +
+                                                       1);
   definition.mutable_job()->clear_retention_days();
   return true;
 }
@@ -83,16 +85,24 @@ Result<void> check_outcome(const pb::DataSet& data_set, const pb::DataSetRequest
                       data_set.name());
   }
   if (!request.has_delete_data_set()) return {};
-  const std::vector<std::string> run_ids =
-      list_needing_run_ids(data_set, request.delete_data_set());
+  RETURN_IF_ERROR(check_references_are_stale(data_set, request.delete_data_set()));
+  return make_error(ErrorCode::kConflict,
+                    "a submission has named data set {:?} during its deletion; repeat the deletion",
+                    data_set.name());
+}
+
+}  // namespace
+
+Result<void> check_references_are_stale(const pb::DataSet& data_set,
+                                        const pb::DataSetRequest::Delete& request) {
+  const std::vector<std::string> run_ids = list_needing_run_ids(data_set, request);
+  if (run_ids.empty()) return {};
   return make_error(
       ErrorCode::kConflict, "data set {:?} is needed by {} runs: {}{}; delete them first",
       data_set.name(), run_ids.size(),
       fmt::join(std::span(run_ids).first(std::min(run_ids.size(), kMaxNamedRunCount)), ", "),
       run_ids.size() > kMaxNamedRunCount ? ", ..." : "");
 }
-
-}  // namespace
 
 bool apply_data_set_request(pb::Register& value, const pb::DataSetRequest& request,
                             const Catalog& catalog, int64_t wall_time_ms) {
@@ -105,9 +115,13 @@ bool apply_data_set_request(pb::Register& value, const pb::DataSetRequest& reque
     case pb::DataSetRequest::kAddReference:
       return add_reference(*value.mutable_definition(), request.add_reference(), catalog);
     case pb::DataSetRequest::kDeleteDataSet:
+      // The version only grows, so a holder that executes a refused request late refuses it too.
+      if (value.definition().data_set().reference_version() !=
+          request.delete_data_set().reference_version()) {
+        return false;
+      }
       erase_deleted_runs(*value.mutable_definition()->mutable_data_set(), catalog);
-      return list_needing_run_ids(value.definition().data_set(), request.delete_data_set())
-                 .empty() &&
+      return check_references_are_stale(value.definition().data_set(), request.delete_data_set()) &&
              set_deleted(value, wall_time_ms);
     default:
       return false;

@@ -20,4 +20,8 @@ pb::ClientResponse answer_data_set_request(const pb::Register& value,
                                            const pb::DataSetRequest& request,
                                            const Catalog& catalog);
 
+// Fails with kConflict if `data_set` has a reference that `request` does not list as stale.
+Result<void> check_references_are_stale(const pb::DataSet& data_set,
+                                        const pb::DataSetRequest::Delete& request);
+
 }  // namespace parareal

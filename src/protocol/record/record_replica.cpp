@@ -12,6 +12,7 @@
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
+#include "protocol/record/awaiting_runs.h"
 #include "protocol/record/proposal.h"
 #include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
@@ -477,7 +478,7 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
   // One faulty steady clock must not delete a result.
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (period_ms && sync_.has_majority_age(*period_ms) &&
-      !context_.catalog.has_awaiting_continuation(state_.get_run_id())) {
+      !has_awaiting_run(value, context_.catalog)) {
     return set_deleted(value, wall_time_ms);
   }
   if (const std::optional<int> count = find_due_thinned_count()) {
@@ -594,8 +595,7 @@ std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {
   const std::optional<int64_t> period_ms = get_retention_period_ms();
   if (!period_ms) return {};
   const int64_t delay_ms = *period_ms - sync_.estimate_majority_age_ms();
-  if (delay_ms > 0 || !context_.catalog.has_awaiting_continuation(state_.get_run_id()))
-    return delay_ms;
+  if (delay_ms > 0 || !has_awaiting_run(state_.get_register(), context_.catalog)) return delay_ms;
   return std::chrono::ceil<std::chrono::milliseconds>(
              context_.runtime.get_duration(kPredecessorPollPeriod))
       .count();

@@ -6,7 +6,9 @@
 #include "protocol/core/failure.h"
 #include "protocol/membership/storage_view.h"
 #include "protocol/placement/placement.h"
+#include "protocol/record/awaiting_runs.h"
 #include "protocol/record/data_set_record.h"
+#include "protocol/record/ensemble_membership.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/record/run_status.h"
@@ -554,6 +556,17 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
           return apply_data_set_request(value, request.data_set(), context_.catalog, now_ms);
         },
         answer);
+  } else if (request.has_add_continuation()) {
+    replica->decide(
+        [this, request](pb::Register& value, int64_t) {
+          return add_awaiting_run(value, request.add_continuation().run_id(), context_.catalog);
+        },
+        answer);
+  } else if (request.has_submit() &&
+             find_new_membership(replica->get_state().get_register(), request.submit())) {
+    replica->decide([request](pb::Register& value,
+                              int64_t) { return update_membership(value, request.submit()); },
+                    answer);
   } else if (request.has_attach_model()) {
     replica->decide(
         [request](pb::Register& value, int64_t) {

@@ -95,7 +95,9 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_owner(job.owner());
   set_precedence(get_precedence(value.summary(), job), status);
   *status.mutable_control() = get_run_control(value.summary(), job);
-  if (job.has_ensemble()) *status.mutable_ensemble() = job.ensemble();
+  if (const pb::EnsembleMember* member = find_ensemble_member(value.definition()))
+    *status.mutable_ensemble() = *member;
+  status.set_has_ended_held(value.summary().control().is_held() && !is_held(value.summary()));
   if (job.has_retry_source()) *status.mutable_retry_source() = job.retry_source();
   status.set_state(value.summary().state());
   status.set_predecessor_run_id(job.predecessor_run_id());

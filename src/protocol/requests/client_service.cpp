@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "common/limits.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
@@ -23,9 +22,6 @@
 
 namespace parareal {
 namespace {
-
-// Leaves room for the envelope and for that of a relay.
-constexpr size_t kMaxProxiedResponseSizeBytes = kMaxMessageSizeBytes - 4096;
 
 std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const Digest& digest) {
   for (const BlobRole role : {BlobRole::kOutput, BlobRole::kStartState, BlobRole::kDiagnostics}) {
@@ -108,12 +104,16 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     return proxy_client_request(context_, blobs_, request, std::move(handler));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
+      if (request.submit().is_dry_run()) {
+        const Result<void> checked = check_job_fits(context_.membership, request.submit().job());
+        return handler(checked ? pb::ClientResponse() : make_error_response(checked.error()));
+      }
       return submit_with_references(
           context_, request.submit(),
           [this, request](ResponseHandler respond) {
             submit_job(context_, blobs_, loads_, queue_, request, std::move(respond));
           },
-          handler);
+          std::bind_front(retain_predecessor, std::ref(context_), std::move(handler)));
     case pb::ClientRequest::kDataSet:
       return data_sets_.handle_request(request.data_set(), handler);
     case pb::ClientRequest::kGetRun:
@@ -169,17 +169,12 @@ void ClientService::handle_proxied_request(const pb::Envelope& message) {
   if (context_.runtime.is_compute_node() || !context_.is_ready)
     return context_.messenger.reply(Caller(message), {});
   const auto send_reply = [this, caller = Caller(message)](pb::ClientResponse response) {
-    if (const size_t size_bytes = response.ByteSizeLong();
-        size_bytes > kMaxProxiedResponseSizeBytes) {
-      response = make_error_response(make_error(ErrorCode::kUnavailable,
-                                                "the response has size_bytes={}, but a compute "
-                                                "node passes on at most {}; ask a storage node",
-                                                size_bytes, kMaxProxiedResponseSizeBytes));
-    }
     pb::Envelope reply;
-    *reply.mutable_client_response() = std::move(response);
+    *reply.mutable_client_response() = response_parts_.split_response(std::move(response));
     context_.messenger.reply(caller, std::move(reply));
   };
+  if (message.proxied_request().response_id() != 0)
+    return send_reply(response_parts_.read_part(message.proxied_request()));
   const auto serve_request = [this, message, send_reply](const pb::ClientResponse& gathering) {
     const pb::ClientRequest& request = message.proxied_request().request();
     if (!gathering.missing_digests().empty()) {

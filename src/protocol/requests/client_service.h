@@ -9,6 +9,7 @@
 #include "protocol/requests/data_set_service.h"
 #include "protocol/requests/delivery_listing.h"
 #include "protocol/requests/mode_change.h"
+#include "protocol/requests/response_parts.h"
 #include "protocol/requests/run_listing.h"
 #include "protocol/slices/blob_restorer.h"
 
@@ -45,6 +46,7 @@ class ClientService {
   ModeChanger modes_{context_};
   DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
   DeliveryLister deliveries_{context_};
+  ResponsePartStore response_parts_{context_};
   std::set<std::string> start_request_run_ids_;
 };
 

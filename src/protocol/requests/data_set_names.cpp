@@ -58,18 +58,25 @@ void search_generations(NodeContext& context, const pb::ClientRequest& request, 
     if (const auto checked = check_new_import(request, tombstone.deleted_import_id()); !checked)
       return handler(make_error_response(checked.error()));
   }
+  if (const auto& open = request.data_set().open();
+      open.has_max_generation() && generation > open.max_generation()) {
+    return handler(make_error_response(
+        make_error(ErrorCode::kUnavailable,
+                   "data set {:?} was deleted during this request; repeat it", name)));
+  }
   const std::string data_set_id = compute_data_set_id(name, generation);
   route_request(context, data_set_id, request, [=, &context](pb::ClientResponse response) {
     if (const auto checked = check_new_import(request, response.deleted_import_id()); !checked)
       return handler(make_error_response(checked.error()));
     if (response.is_run_deleted() || response.run().has_failure())
       return search_generations(context, request, generation + 1, handler);
+    response.set_data_set_generation(generation);
     if (!has_error(response, ErrorCode::kNotFound)) return handler(std::move(response));
     if (request.data_set().has_open())
       return create_data_set(context, data_set_id, request, handler);
-    handler(make_error_response(
-        make_error(ErrorCode::kNotFound,
-                   "data set {:?} is unknown; expected one of `parareal input list`", name)));
+    response.set_error_message(
+        fmt::format("data set {:?} is unknown; expected one of `parareal input list`", name));
+    handler(std::move(response));
   });
 }
 

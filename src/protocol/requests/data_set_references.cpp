@@ -5,6 +5,7 @@
 
 #include "common/run_id.h"
 #include "protocol/core/failure.h"
+#include "protocol/record/data_set_record.h"
 
 namespace parareal {
 namespace {
@@ -52,12 +53,14 @@ void confirm_references(NodeContext& context, const ResponseHandler& handler,
 class Deletion : public std::enable_shared_from_this<Deletion> {
  public:
   Deletion(NodeContext& context, std::string data_set_id, const pb::DataSet& data_set,
-           ResponseHandler handler)
+           bool is_dry_run, ResponseHandler handler)
       : context_(context),
         data_set_id_(std::move(data_set_id)),
+        data_set_(data_set),
+        is_dry_run_(is_dry_run),
         references_(data_set.references().begin(), data_set.references().end()),
         handler_(std::move(handler)) {
-    request_.mutable_data_set()->mutable_delete_data_set();
+    request_.set_reference_version(data_set.reference_version());
   }
 
   void advance_lookups() {
@@ -71,11 +74,14 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                     std::bind_front(&Deletion::handle_run, shared_from_this(), reference));
     }
     if (pending_count_ > 0 || !handler_) return;
-    const auto handle_response =
-        [handler = std::exchange(handler_, nullptr)](const pb::ClientResponse& response) {
-          handler(response.is_run_deleted() ? pb::ClientResponse() : response);
-        };
-    route_request(context_, data_set_id_, request_, handle_response);
+    const ResponseHandler handler = std::exchange(handler_, nullptr);
+    // A holder could execute the request after the last of these runs has been deleted.
+    if (const Result<void> checked = check_references_are_stale(data_set_, request_); !checked)
+      return handler(make_error_response(checked.error()));
+    if (!is_dry_run_) return send_data_set_deletion(context_, data_set_id_, request_, handler);
+    pb::ClientResponse response;
+    *response.mutable_run()->mutable_data_set()->mutable_data_set() = data_set_;
+    handler(std::move(response));
   }
 
  private:
@@ -83,16 +89,18 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     --pending_count_;
     if (has_error(response, ErrorCode::kNotFound) ||
         (response.has_run() && !may_need_data_set(response.run(), data_set_id_))) {
-      *request_.mutable_data_set()->mutable_delete_data_set()->add_stale_references() = reference;
+      *request_.add_stale_references() = reference;
     }
     context_.runtime.defer([self = shared_from_this()] { self->advance_lookups(); });
   }
 
   NodeContext& context_;
   const std::string data_set_id_;
+  const pb::DataSet data_set_;
+  const bool is_dry_run_;
   std::vector<pb::DataSetReference> references_;  // Those that are not looked up yet.
   ResponseHandler handler_;
-  pb::ClientRequest request_;
+  pb::DataSetRequest::Delete request_;
   int pending_count_ = 0;
 };
 
@@ -119,8 +127,19 @@ void submit_with_references(NodeContext& context, const pb::ClientRequest::Submi
 }
 
 void delete_data_set(NodeContext& context, const std::string& data_set_id,
-                     const pb::DataSet& data_set, ResponseHandler handler) {
-  std::make_shared<Deletion>(context, data_set_id, data_set, std::move(handler))->advance_lookups();
+                     const pb::DataSet& data_set, ResponseHandler handler, bool is_dry_run) {
+  std::make_shared<Deletion>(context, data_set_id, data_set, is_dry_run, std::move(handler))
+      ->advance_lookups();
+}
+
+void send_data_set_deletion(NodeContext& context, const std::string& data_set_id,
+                            const pb::DataSetRequest::Delete& deletion,
+                            const ResponseHandler& handler) {
+  pb::ClientRequest request;
+  *request.mutable_data_set()->mutable_delete_data_set() = deletion;
+  route_request(context, data_set_id, request, [handler](const pb::ClientResponse& response) {
+    handler(response.is_run_deleted() ? pb::ClientResponse() : response);
+  });
 }
 
 }  // namespace parareal

@@ -19,7 +19,11 @@ void submit_with_references(NodeContext& context, const pb::ClientRequest::Submi
 
 // `data_set` is from any version of the register. Fails with kConflict if a run needs it.
 void delete_data_set(NodeContext& context, const std::string& data_set_id,
-                     const pb::DataSet& data_set, ResponseHandler handler);
+                     const pb::DataSet& data_set, ResponseHandler handler, bool is_dry_run = false);
+// The second part of delete_data_set, for a `deletion` that has the outcome of a dry run.
+void send_data_set_deletion(NodeContext& context, const std::string& data_set_id,
+                            const pb::DataSetRequest::Delete& deletion,
+                            const ResponseHandler& handler);
 
 // False only if the run's job is known and does not name the data set. A recovery can bring back a
 // run whose record is lost.

@@ -64,16 +64,22 @@ void DataSetService::handle_request(const pb::DataSetRequest& request,
                                     const ResponseHandler& handler) {
   if (request.has_open() || (request.has_get() && !request.get().include_copies()))
     return route_data_set_request(context_, request, handler);
+  if (request.delete_data_set().has_reference_version()) {
+    return send_data_set_deletion(context_, request.data_set_id(), request.delete_data_set(),
+                                  handler);
+  }
   pb::DataSetRequest lookup;
   lookup.set_name(request.name());
   lookup.set_data_set_id(request.data_set_id());
   lookup.mutable_get()->set_include_blobs(request.has_get());
   route_data_set_request(context_, lookup, [this, request, handler](pb::ClientResponse response) {
     const pb::RunStatus& record = response.run();
+    const bool is_dry_run = request.delete_data_set().is_dry_run();
     if (request.has_delete_data_set() && response.is_run_deleted()) return handler({});
     if (response.error_code() != 0) return handler(std::move(response));
     if (!record.has_data_set()) {
-      if (request.has_delete_data_set()) return delete_lost_data_set(record.run_id(), handler);
+      if (request.has_delete_data_set())
+        return delete_lost_data_set(record.run_id(), is_dry_run, handler);
       return handler(make_error_response(make_error(
           ErrorCode::kNotFound, "the record of data_set_id={} is lost", record.run_id())));
     }
@@ -86,7 +92,8 @@ void DataSetService::handle_request(const pb::DataSetRequest& request,
         return complete_import(record, request.complete(), handler);
       case pb::DataSetRequest::kDeleteDataSet:
         return check_no_run_needs(list_lost_ids(context_.catalog, record), handler, [=, this] {
-          delete_data_set(context_, record.run_id(), record.data_set().data_set(), handler);
+          delete_data_set(context_, record.run_id(), record.data_set().data_set(), handler,
+                          is_dry_run);
         });
       default:
         return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
@@ -258,14 +265,15 @@ void DataSetService::check_no_run_needs(const std::vector<std::string>& lost_ids
 }
 
 // Its references are lost too, but it gets no new ones.
-void DataSetService::delete_lost_data_set(const std::string& data_set_id,
+void DataSetService::delete_lost_data_set(const std::string& data_set_id, bool is_dry_run,
                                           const ResponseHandler& handler) {
   const pb::RunSummary* summary = context_.catalog.find(data_set_id);
   if (summary == nullptr || !summary->is_data_set()) {
     return handler(make_error_response(
         make_error(ErrorCode::kNotFound, "data_set_id={} is unknown", data_set_id)));
   }
-  check_no_run_needs({data_set_id}, handler, [this, data_set_id, handler] {
+  check_no_run_needs({data_set_id}, handler, [this, data_set_id, is_dry_run, handler] {
+    if (is_dry_run) return handler({});
     pb::ClientRequest request;
     request.mutable_delete_run();
     route_request(context_, data_set_id, request, [handler](const pb::ClientResponse& response) {

@@ -32,7 +32,8 @@ class DataSetService {
   void check_no_run_needs(const std::vector<std::string>& lost_ids,
                           const ResponseHandler& handle_refusal,
                           const std::function<void()>& handle_success);
-  void delete_lost_data_set(const std::string& data_set_id, const ResponseHandler& handler);
+  void delete_lost_data_set(const std::string& data_set_id, bool is_dry_run,
+                            const ResponseHandler& handler);
 
   NodeContext& context_;
   BlobTable& blobs_;

@@ -6,6 +6,7 @@
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/core/failure.h"
 #include "protocol/requests/input_distribution.h"
+#include "protocol/requests/response_parts.h"
 
 namespace parareal {
 namespace {
@@ -48,7 +49,7 @@ class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
     if (runtime.has_elapsed(started_at_, is_idempotent() ? kProxyTimeout : kSingleAttemptTimeout))
       return end();
     if (!context_.membership.is_alive(name)) return ask_next_node();
-    if ((called_at_ == kDistantPast || is_idempotent()) &&
+    if ((called_at_ == kDistantPast || (is_idempotent() && joining_count_ == 0)) &&
         runtime.restart_if_elapsed(called_at_, kRequestLifetime)) {
       const auto handle_reply = [weak_self = weak_from_this(), name](const pb::Envelope* reply) {
         if (const auto self = weak_self.lock()) self->handle_reply(name, reply);
@@ -63,9 +64,19 @@ class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
   void handle_reply(const std::string& name, const pb::Envelope* reply) {
     if (!handler_) return;
     if (reply && reply->has_client_response()) {
-      response_ = reply->client_response();
-      if (!has_error(response_, ErrorCode::kUnavailable)) return end();
+      ++joining_count_;
+      return join_response_parts(
+          context_, name, reply->client_response(),
+          std::bind_front(&ProxyCall::handle_response, shared_from_this(), name));
     }
+    if (name == callee_name_) ask_next_node();
+  }
+
+  void handle_response(const std::string& name, pb::ClientResponse response) {
+    --joining_count_;
+    if (!handler_) return;
+    response_ = std::move(response);
+    if (!has_error(response_, ErrorCode::kUnavailable)) return end();
     if (name == callee_name_) ask_next_node();
   }
 
@@ -80,6 +91,7 @@ class ProxyCall : public std::enable_shared_from_this<ProxyCall> {
   std::string callee_name_;
   const Instant started_at_ = context_.runtime.get_time();
   Instant called_at_ = kDistantPast;
+  int joining_count_ = 0;  // Of the responses whose parts are being received.
   pb::ClientResponse response_ = make_error_response(
       make_error(ErrorCode::kUnavailable, "no storage node has answered the compute node {}",
                  context_.runtime.get_name()));
@@ -108,6 +120,8 @@ bool needs_storage_node(const pb::ClientRequest& request) {
     case pb::ClientRequest::kTakeStartRequests:
     case pb::ClientRequest::kConfirmRegisteredModel:
       return false;
+    case pb::ClientRequest::kSubmit:
+      return !request.submit().is_dry_run();
     case pb::ClientRequest::kDequeueRun:
       return !request.dequeue_run().has_node_fault() && !request.dequeue_run().has_refusal();
     default:

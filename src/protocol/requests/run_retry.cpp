@@ -34,6 +34,7 @@ pb::Job make_retry_job(const pb::RunStatus& source) {
   job.set_deadline_at_ms(source.deadline_at_ms());
   job.set_is_deadline_infeasible(source.is_deadline_infeasible());
   job.set_retention_days(source.control().retention_days());
+  if (source.has_ensemble()) *job.mutable_ensemble() = source.ensemble();
   pb::RetrySource& retry = *job.mutable_retry_source();
   retry.set_run_id(source.run_id());
   retry.set_definition_hash(compute_source_hash(source));
@@ -95,6 +96,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
                                        request_.request_id(), compute_run_id(request_.request_id()),
                                        request_.run_id()));
     }
+    if (response.run().has_ensemble()) *job_.mutable_ensemble() = response.run().ensemble();
     // The earlier request may not have confirmed the references to the job's data sets.
     submit_job();
   }
@@ -108,6 +110,8 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
           source.state() == pb::RUN_STATE_COMPLETE ? "is complete" : "has not ended"));
     }
     failure_code_ = source.failure().code();
+    // The user has retried only the predecessor, which does not release this run.
+    is_held_ = source.has_ended_held() && !request_.predecessor_run_id().empty();
     job_ = make_retry_job(source);
     if (job_.retry_source().reused_slice_count() > 0)
       thinned_slice_count_ = source.thinned_slice_count();
@@ -168,6 +172,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     pb::ClientRequest request;
     request.mutable_submit()->set_request_id(request_.request_id());
     request.mutable_submit()->set_has_default_cpu_class(true);
+    request.mutable_submit()->set_is_held(is_held_);
     request.mutable_submit()->set_thinned_slice_count(thinned_slice_count_);
     *request.mutable_submit()->mutable_job() = job_;
     send_request_(request, std::bind_front(&RunRetry::handle_submission, shared_from_this()));
@@ -187,6 +192,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   pb::Job job_;
   std::string failure_code_;
   int thinned_slice_count_ = 0;
+  bool is_held_ = false;
   bool has_restarted_ = false;
   std::string awaited_run_id_;  // The latest of the predecessor and its retries.
   std::string retried_run_id_;  // The run whose retry is being read, if any.

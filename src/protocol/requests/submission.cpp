@@ -14,6 +14,7 @@
 #include "protocol/placement/state_space.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
+#include "protocol/record/register_changes.h"
 #include "protocol/requests/input_distribution.h"
 #include "protocol/requests/record_creation.h"
 #include "protocol/runs/run_directory.h"
@@ -96,12 +97,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
   const bool may_await_slots = expects_compute_nodes(context.membership);
-  if (!may_await_slots) {
-    RETURN_IF_ERROR(check_cpu_class(context.membership, job.problem()));
-    RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
-    RETURN_IF_ERROR(check_state_space(context.membership, job.problem()));
-  }
-  RETURN_IF_ERROR(check_store(context.membership, job));
+  RETURN_IF_ERROR(check_job_fits(context.membership, job));
   RETURN_IF_ERROR(check_uploads(blobs, job));
   pb::Register value;
   pb::RunDefinition& definition = *value.mutable_definition();
@@ -251,6 +247,26 @@ Result<void> check_input_space(const Membership& membership, const LoadTable& lo
                     value.summary().holders_size(), fmt::join(full_names, ", "));
 }
 
+Result<void> check_job_fits(const Membership& membership, const pb::Job& job) {
+  if (!expects_compute_nodes(membership)) {
+    RETURN_IF_ERROR(check_cpu_class(membership, job.problem()));
+    RETURN_IF_ERROR(check_memory(membership, job.problem()));
+    RETURN_IF_ERROR(check_state_space(membership, job.problem()));
+  }
+  return check_store(membership, job);
+}
+
+void retain_predecessor(NodeContext& context, const ResponseHandler& handler,
+                        const pb::ClientResponse& submitted) {
+  if (!submitted.run().is_queued()) return handler(submitted);
+  pb::ClientRequest request;
+  request.mutable_add_continuation()->set_run_id(submitted.run().run_id());
+  route_request(context, submitted.run().predecessor_run_id(), request,
+                [handler, submitted](const pb::ClientResponse& response) {
+                  handler(has_error(response, ErrorCode::kUnavailable) ? response : submitted);
+                });
+}
+
 void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, RunQueue& queue,
                 const pb::ClientRequest& request, ResponseHandler handler) {
   const std::string run_id = compute_run_id(request.submit().request_id());
@@ -267,6 +283,11 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, 
   const Result<bool> awaits_start = queue.begin_submission(run_id);
   if (!awaits_start) return handler(make_error_response(awaits_start.error()));
   value->mutable_summary()->set_awaits_start(*awaits_start);
+  if (request.submit().is_held()) {
+    pb::RunControl hold;
+    hold.set_is_held(true);
+    update_control(*value, hold);
+  }
   update_index_entry(*value);
   const auto respond = [&queue, run_id, handler = std::move(handler)](pb::ClientResponse response) {
     queue.end_submission(run_id, /*may_exist=*/response.error_code() == 0 ||

@@ -18,6 +18,13 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
 Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
                                const pb::Register& value);
 
+// Fails if no node can run the job, or none has its store.
+Result<void> check_job_fits(const Membership& membership, const pb::Job& job);
+
+// Passes on the answer to a submission, once the run that it awaits, if any, cannot expire.
+void retain_predecessor(NodeContext& context, const ResponseHandler& handler,
+                        const pb::ClientResponse& submitted);
+
 // `handler` runs once, perhaps before the function returns. Repeating a request is safe.
 void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, RunQueue& queue,
                 const pb::ClientRequest& request, ResponseHandler handler);

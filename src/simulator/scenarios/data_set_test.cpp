@@ -1,6 +1,8 @@
 // A data set lasts for as long as a run needs it, keeps its copies, and is freed afterwards.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "protocol/runs/storage_estimate.h"
 #include "simulator/scenario.h"
 
@@ -81,7 +83,7 @@ pb::ClientRequest make_submission(const Scenario& scenario, const DataSetClient&
 }
 
 // Returns whether the run was acknowledged.
-bool race_submission_and_deletion(uint64_t seed) {
+bool race_submission_and_deletion(uint64_t seed, bool checks_refused_run = false) {
   Scenario scenario({.seed = seed});
   SimulatedCluster& cluster = scenario.get_cluster();
   EventLoop& loop = scenario.get_loop();
@@ -110,6 +112,10 @@ bool race_submission_and_deletion(uint64_t seed) {
   EXPECT_NE(is_acknowledged, data_set.is_deleted());
   EXPECT_TRUE(deletion.value().error_code() != 0 || data_set.is_deleted());
   EXPECT_EQ(data_set.list_copy_domains(0).empty(), !is_acknowledged);
+  if (checks_refused_run && !is_acknowledged) {
+    EXPECT_FALSE(cluster.execute_request(make_get_request(scenario.get_run_id())).has_run())
+        << "the refused submission has a run";
+  }
   return is_acknowledged;
 }
 
@@ -120,6 +126,12 @@ TEST(DataSetTest, NoAcknowledgedRunLosesItsDataSetToAConcurrentDeletion) {
     outcomes.insert(race_submission_and_deletion(seed));
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+// promise-104
+TEST(DataSetTest, DISABLED_SubmissionThatADeletionOvertakesLeavesNoRun) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed)
+    race_submission_and_deletion(seed, /*checks_refused_run=*/true);
 }
 
 TEST(DataSetTest, DeletionThatFoundTheRunUnknownFailsAfterItsConfirmation) {
@@ -141,6 +153,58 @@ TEST(DataSetTest, DeletionThatFoundTheRunUnknownFailsAfterItsConfirmation) {
     node.receive_message(delayed_message.SerializeAsString());
   scenario.get_loop().run_for(20s);
   EXPECT_FALSE(data_set.is_deleted());
+}
+
+// Returns the messages to the holders that `request` has caused.
+std::vector<std::string> record_forwarded_requests(SimulatedCluster& cluster,
+                                                   const pb::ClientRequest& request) {
+  std::vector<std::string> messages;
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    if (const pb::Envelope envelope = parse_envelope(message); envelope.has_forwarded_request())
+      messages.push_back(envelope.SerializeAsString());
+  });
+  for (SimulatedNode& node : cluster.get_nodes())
+    EXPECT_TRUE(has_error(cluster.execute_request(node, request), ErrorCode::kConflict));
+  cluster.get_network().set_observer(nullptr);
+  return messages;
+}
+
+TEST(DataSetTest, RefusedDeletionHasNoEffectAfterTheLastRunIsDeleted) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  DataSetClient data_set(cluster);
+  data_set.import_parts();
+  ASSERT_EQ(cluster.execute_request(make_submission(scenario, data_set)).error_code(), 0);
+  // The second one has found no run before the submission.
+  pb::ClientRequest overtaken_deletion = data_set.make_deletion();
+  overtaken_deletion.mutable_data_set()->mutable_delete_data_set()->set_reference_version(0);
+  const auto messages = {record_forwarded_requests(cluster, data_set.make_deletion()),
+                         record_forwarded_requests(cluster, overtaken_deletion)};
+  cluster.execute_request(make_delete_request(scenario.get_run_id()));
+  scenario.get_loop().run_for(10s);
+  for (const std::string& message : std::views::join(messages)) {
+    for (SimulatedNode& node : cluster.get_nodes()) node.receive_message(message);
+  }
+  scenario.get_loop().run_for(20s);
+  EXPECT_FALSE(data_set.is_deleted());
+  EXPECT_EQ(cluster.execute_request(data_set.make_deletion()).error_message(), "");
+}
+
+TEST(DataSetTest, LateOpeningCreatesNothingAfterAnotherImportAndTheDeletion) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  pb::ClientRequest opening;
+  opening.mutable_data_set()->set_name("forcing");
+  opening.mutable_data_set()->mutable_open()->set_import_id(1);
+  opening.mutable_data_set()->mutable_open()->set_max_generation(0);
+  ASSERT_EQ(cluster.execute_request(opening).error_message(), "");
+  const DataSetClient data_set(cluster);
+  ASSERT_EQ(cluster.execute_request(data_set.make_deletion()).error_message(), "");
+  EXPECT_FALSE(cluster.execute_request(scenario.get_node(0), opening).has_run());
+  opening.mutable_data_set()->mutable_get();
+  const pb::ClientResponse lookup = cluster.execute_request(opening);
+  EXPECT_TRUE(has_error(lookup, ErrorCode::kNotFound));
+  EXPECT_EQ(lookup.data_set_generation(), 1);
 }
 
 TEST(DataSetTest, PartsKeepOneCopyInEachFailureDomainAndNoneOnComputeNodes) {

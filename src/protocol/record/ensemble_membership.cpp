@@ -1,0 +1,55 @@
+#include "protocol/record/ensemble_membership.h"
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/queue/index_entry.h"
+#include "protocol/record/job_identity.h"
+
+namespace parareal {
+namespace {
+
+using nlohmann::json;
+
+// Four times the limit of one submission.
+constexpr size_t kMaxSettingsSizeBytes = 64 << 10;
+
+json parse_settings(const pb::EnsembleMember& member) {
+  json settings = json::parse(member.settings_json(), nullptr, /*allow_exceptions=*/false);
+  return settings.is_object() ? settings : json::object();
+}
+
+}  // namespace
+
+bool add_member_settings(const pb::EnsembleMember& source, pb::EnsembleMember& member) {
+  if (source.settings_json() == member.settings_json()) return false;
+  const json old_settings = parse_settings(member);
+  json settings = parse_settings(source);
+  settings.update(old_settings);
+  std::string text = settings.dump(-1, ' ', false, json::error_handler_t::replace);
+  if (settings.size() == old_settings.size() || text.size() > kMaxSettingsSizeBytes) return false;
+  member.set_settings_json(std::move(text));
+  return true;
+}
+
+std::optional<pb::EnsembleMember> find_new_membership(const pb::Register& value,
+                                                      const pb::ClientRequest::Submit& submission) {
+  if (!submission.job().has_ensemble() || value.summary().is_deleted()) return std::nullopt;
+  const pb::EnsembleMember& submitted = submission.job().ensemble();
+  const pb::EnsembleMember* stored = find_ensemble_member(value.definition());
+  pb::EnsembleMember member = stored ? *stored : submitted;
+  if (stored && (member.ensemble_id() != submitted.ensemble_id() ||
+                 member.member_index() != submitted.member_index() ||
+                 !add_member_settings(submitted, member))) {
+    return std::nullopt;
+  }
+  if (!is_same_job(submission, value.definition().job())) return std::nullopt;
+  return member;
+}
+
+bool update_membership(pb::Register& value, const pb::ClientRequest::Submit& submission) {
+  std::optional<pb::EnsembleMember> member = find_new_membership(value, submission);
+  if (member) *value.mutable_definition()->mutable_ensemble() = *std::move(member);
+  return member.has_value();
+}
+
+}  // namespace parareal
