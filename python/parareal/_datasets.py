@@ -46,9 +46,16 @@ def _open_same_file(path: Path, identity: tuple[int, int], mode: str) -> netCDF4
     return file
 
 
+class _FileManager(xarray.backends.CachingFileManager):
+    """The finalizer of the base class leaves the file open if another thread has the lock."""
+
+    def __del__(self) -> None:
+        NETCDF_LOCK.call_when_free(super().__del__)
+
+
 def _open_result(path: Path, id_name: str, expected_ids: list[str]) -> xarray.Dataset:
     # xarray opens a closed file again by its path whenever a value is read.
-    manager = xarray.backends.CachingFileManager(
+    manager = _FileManager(
         _open_same_file, path, _get_file_identity(path), mode="r", lock=NETCDF_LOCK
     )
     file = manager.acquire()  # type: ignore[no-untyped-call]

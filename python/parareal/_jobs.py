@@ -67,11 +67,9 @@ def names_plugin(job: Mapping[str, Any]) -> bool:
 
 
 def format_job_file(job: dict[str, Any]) -> str:
-    """Returns TOML that means the same in any directory."""
-    is_command = _has_command_directory(job.get("model"))
-    pattern = _PATH_KEY_PATTERN + (r"|(ensemble\.values\.)?model\.directory" if is_command else "")
+    """Returns TOML with absolute paths, but for model.directory, which may be no path."""
     return "".join(
-        f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key, pattern))}\n"
+        f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key))}\n"
         for key, value in job.items()
     )
 
@@ -108,15 +106,12 @@ def _has_command_directory(model: object) -> bool:
     return "directory" in model and "name" not in model and "source" not in model
 
 
-def _resolve_paths(value: object, dotted_key: str, key_pattern: str) -> object:
+def _resolve_paths(value: object, dotted_key: str) -> object:
     if isinstance(value, dict):
-        return {
-            key: _resolve_paths(item, f"{dotted_key}.{key}", key_pattern)
-            for key, item in value.items()
-        }
+        return {key: _resolve_paths(item, f"{dotted_key}.{key}") for key, item in value.items()}
     if isinstance(value, list):
-        return [_resolve_paths(item, dotted_key, key_pattern) for item in value]
-    if isinstance(value, str) and re.fullmatch(key_pattern, dotted_key):
+        return [_resolve_paths(item, dotted_key) for item in value]
+    if isinstance(value, str) and re.fullmatch(_PATH_KEY_PATTERN, dotted_key):
         return os.path.join(os.getcwd(), value)
     return value
 

@@ -23,6 +23,7 @@ _PROBE_INTERVAL_S = 5.0
 # Even past the retry timeout, so that one paused node cannot use it all up.
 _MIN_ATTEMPT_COUNT = 3
 _RETRY_PAUSE_S = 0.5
+_MAX_REFUSING_NODE_COUNT = 8
 _PENDING_BLOB_DESCRIPTION = "is being fetched or recomputed"
 _OVERSIZED_BLOB_DESCRIPTION = "exceeds the free disk space of this node"
 _RECOMPUTATION_TIMEOUT_S = 86_400.0
@@ -35,6 +36,10 @@ _Value = TypeVar("_Value")
 
 class _NodeError(Exception):
     """A node answered, but another one or a later attempt may do better."""
+
+
+class _TokenError(RefusedError):
+    """A node refused the token, but its address may belong to another cluster now."""
 
 
 _RETRYABLE_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError, _NodeError)
@@ -166,14 +171,24 @@ class Transport:
         urls = list(dict.fromkeys([*preferred_urls, *self._urls]))
         failure_count = 0
         deadline = None
+        token_error = None
+        # Since the last answer of a node that accepts the token.
+        unusable_urls: set[str] = set()
         recomputation_deadline = time.monotonic() + _RECOMPUTATION_TIMEOUT_S
         while True:
             # The node that failed longest ago, if there is none that has not failed.
             url = min(urls, key=lambda url: self._failure_times.get(url, float("-inf")))
             try:
                 value = attempt(url)
-            except _RETRYABLE_ERRORS as error:
+            except (*_RETRYABLE_ERRORS, _TokenError) as error:
                 now = self._failure_times[url] = time.monotonic()
+                unusable_urls = set() if isinstance(error, _NodeError) else unusable_urls | {url}
+                if isinstance(error, _TokenError):
+                    token_error = error
+                if token_error and len(unusable_urls) >= min(len(urls), _MAX_REFUSING_NODE_COUNT):
+                    raise RefusedError(str(token_error)) from None
+                if error is token_error:
+                    continue
                 deadline = deadline or now + self._retry_timeout_s
                 failure_count += 1
                 if str(error).endswith(_PENDING_BLOB_DESCRIPTION) and now < recomputation_deadline:
@@ -231,6 +246,8 @@ class Transport:
         except (ValueError, LookupError, TypeError) as error:
             # Not a node's response: a proxy or another server has answered.
             raise _NodeError(f"unexpected response with HTTP status {response.status}") from error
+        if response.status == HTTPStatus.UNAUTHORIZED:
+            raise _TokenError(message)
         raise _NodeError(message) if response.status >= 500 else RefusedError(message)
 
     @contextmanager

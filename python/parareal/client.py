@@ -236,11 +236,17 @@ class Client:
         )
 
     def _submit_file(
-        self, path: str | os.PathLike[str], request_id: str | None, allows_ensemble: bool
+        self,
+        path: str | os.PathLike[str],
+        request_id: str | None,
+        allows_ensemble: bool,
+        is_temporary: bool = False,
     ) -> list[dict[str, Any]]:
         # Without an ID, the executable draws one whose voters are up.
         options = {"request-id": request_id, "no-ensemble": not allows_ensemble}
-        return self._executable.run_command("submit", str(Path(path).absolute()), options)
+        return self._executable.run_command(
+            "submit", str(Path(path).absolute()), options, is_temporary_job=is_temporary
+        )
 
     def _has_dead_node(self) -> bool:
         nodes = self._transport.request_json("GET", "/v1/cluster")["nodes"]
@@ -254,7 +260,7 @@ class Client:
             and (names_plugin(job) or (request_id is None and self._has_dead_node()))
         ):
             with open_job_file(job) as path:
-                return self._submit_file(path, request_id, allows_ensemble)
+                return self._submit_file(path, request_id, allows_ensemble, is_temporary=True)
         request_id = request_id or str(uuid.uuid4())
         body = json.dumps({"request_id": request_id, "job": job}).encode()
         try:

@@ -26,4 +26,10 @@ def inspect_inputs(
     """
     program = Executable(get_executable_name(executable), Path(config) if config else None)
     with open_job_file(job) as path:
-        return program.run_command("inputs", str(path), {"member": member}, allows_refusal=True)[0]
+        return program.run_command(
+            "inputs",
+            str(path),
+            {"member": member},
+            allows_refusal=True,
+            is_temporary_job=isinstance(job, Mapping),
+        )[0]

@@ -184,8 +184,14 @@ class Run:
             wait_s = _FINAL_LOG_POLL_S if answer["state"] in FINAL_STATES else _LONG_POLL_S
 
     def read_logs(self, *, slice_index: int | None = None) -> str:
-        """Returns the text of the entries of `iterate_logs`."""
-        return "".join(entry.text for entry in self.iterate_logs(slice_index=slice_index))
+        """Returns the text of the entries of `iterate_logs`, with a line that marks each gap."""
+        parts: list[str] = []
+        for entry in self.iterate_logs(slice_index=slice_index):
+            if entry.omitted_bytes > 0:
+                line_end = "\n" if parts and not parts[-1].endswith("\n") else ""
+                parts.append(f"{line_end}[{entry.omitted_bytes} bytes omitted]\n")
+            parts.append(entry.text)
+        return "".join(parts)
 
     def read_state(self, accepted_slice: AcceptedSlice) -> memoryview:
         """Downloads the slice's end state from a holder, and checks its digest.

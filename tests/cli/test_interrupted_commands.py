@@ -112,10 +112,11 @@ def test_model_that_dies_leaves_no_temporary_output(
         *command, make_job(**SLAB_JOB), *options, exit_code=None
     )
     assert "the model died" in process.stderr or "the model exited" in process.stderr
-    # `run` takes both paths as directories, and creates them.
-    assert [
-        path for path in output_directory.rglob("*") if path.is_file() or path not in options
-    ] == []
+    paths = [path.relative_to(output_directory) for path in output_directory.rglob("*")]
+    assert [path for path in paths if path.suffix == ".tmp"] == []
+    # The slices before the failure: a NetCDF file, three states and their label.
+    names = [str(path) for path in paths if (output_directory / path).is_file()]
+    assert len(names) == 5 and all("partial" in name for name in names), names
 
 
 def test_lock_of_the_caller_does_not_block_raw_output(client, make_job, tmp_path):

@@ -10,6 +10,8 @@
 namespace parareal {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr int64_t kEnvironmentPackSizeBytes = 8 << 20;
 constexpr int64_t kMinModelPackSizeBytes = 256 << 10;
 constexpr uint64_t kTargetModelPackCount = 32;
@@ -29,6 +31,30 @@ SizedDigest add_manifest_blob(const Manifest& manifest, BlobReaders& readers) {
   return blob;
 }
 
+std::vector<fs::path> list_named_paths(const ModelSource& source) {
+  std::vector<fs::path> paths{source.directory / source.file_name};
+  for (const std::string& path : source.config.paths) paths.push_back(source.directory / path);
+  std::error_code ignored_error;
+  const fs::path directory = fs::canonical(source.directory, ignored_error);
+  const auto& files = source.tree.get_files();
+  for (const auto& [name, file] : files) {
+    if (!file.source_path.empty() &&
+        fs::canonical(file.source_path, ignored_error) != directory / name) {
+      paths.push_back(file.source_path);
+    }
+    if (file.kind != ManifestEntry::Kind::kLink) continue;
+    // Its target is in the layer too.
+    const fs::path target = fs::canonical(directory / name, ignored_error);
+    paths.push_back(target);
+    const std::string prefix = target.lexically_relative(directory) / "";
+    for (auto entry = files.lower_bound(prefix);
+         entry != files.end() && entry->first.starts_with(prefix); ++entry) {
+      paths.push_back(directory / entry->first);
+    }
+  }
+  return paths;
+}
+
 Result<PackedBundle> pack_source(const BundleRequest& request) {
   Result<ModelSource> source =
       request.command_program.empty()
@@ -40,6 +66,7 @@ Result<PackedBundle> pack_source(const BundleRequest& request) {
   const Result<BundleSettings> settings = build_environment(*source, *cache, environment_tree);
   RETURN_IF_ERROR(settings);
 
+  std::vector<fs::path> named_paths = list_named_paths(*source);
   const PackingOptions model_options{choose_model_pack_size(source->tree), source->file_name};
   Result<PackedLayer> model = pack_layer(std::move(source->tree), model_options, cache);
   RETURN_IF_ERROR(model);
@@ -60,7 +87,7 @@ Result<PackedBundle> pack_source(const BundleRequest& request) {
   };
   Result<Bundle> bundle = read_bundle(manifest_digest, read_blob);
   RETURN_IF_ERROR(bundle);
-  return PackedBundle(*std::move(bundle), read_blob);
+  return PackedBundle(*std::move(bundle), read_blob, std::move(named_paths));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "bundle/bundle.h"
 
@@ -21,8 +22,12 @@ struct BundleRequest {
 // Copies share their state. Thread-safe.
 class PackedBundle {
  public:
-  PackedBundle(Bundle bundle, BundleBlobReader read_blob)
-      : bundle_(std::make_shared<Bundle>(std::move(bundle))), read_blob_(std::move(read_blob)) {}
+  PackedBundle(Bundle bundle, BundleBlobReader read_blob,
+               std::vector<std::filesystem::path> named_paths)
+      : bundle_(std::make_shared<Bundle>(std::move(bundle))),
+        read_blob_(std::move(read_blob)),
+        named_paths_(std::make_shared<std::vector<std::filesystem::path>>(std::move(named_paths))) {
+  }
 
   const Bundle& get_bundle() const { return *bundle_; }
   // Returns one of get_bundle().blobs. Later edits of the source do not affect it, unless the pack
@@ -30,10 +35,13 @@ class PackedBundle {
   Result<std::string> read_blob(const Digest& digest) const { return read_blob_(digest); }
   // The reader stays valid after this object is destroyed.
   BundleBlobReader get_blob_reader() const { return read_blob_; }
+  // The model's source, the paths that it declares, and the files to which its links lead.
+  const std::vector<std::filesystem::path>& get_named_paths() const { return *named_paths_; }
 
  private:
   std::shared_ptr<const Bundle> bundle_;
   BundleBlobReader read_blob_;
+  std::shared_ptr<const std::vector<std::filesystem::path>> named_paths_;
 };
 
 // Blocks, and starts child processes, but runs no code of the model. A Python model gets the

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
@@ -21,6 +22,7 @@ using namespace std::chrono_literals;
 constexpr double kFailureMemoryS = 30;
 constexpr double kFirstConnectionTimeoutS = 1;
 constexpr int kAttemptCountBeforeBackoff = 3;
+constexpr size_t kMaxRefusingNodeCount = 8;
 constexpr auto kBackoff = 200ms;
 constexpr double kFirstRetryNoteDelayS = 10;
 constexpr double kRetryNoteIntervalS = 60;
@@ -62,6 +64,10 @@ bool is_retryable(const Result<void>& result) {
   return code == ErrorCode::kIo || code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss;
 }
 
+bool is_unauthenticated(const Result<void>& result) {
+  return !result && result.error().code == ErrorCode::kUnauthenticated;
+}
+
 Error describe_exhaustion(const Error& last_error, double elapsed_s) {
   if (last_error.code == ErrorCode::kDataLoss) return last_error;
   return make_error(ErrorCode::kUnavailable, "the cluster is unreachable after {:.0f} s: {}",
@@ -95,11 +101,22 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
   size_t attempt_count = 0;
   while (true) {
     bool has_connected = false;
+    bool has_node_answered = false;
+    std::set<std::string> refusing_urls;
+    Result<void> refusal;
     for (const std::string& node_url : rank_nodes(preferred_urls)) {
       Result<void> result = attempt(node_url);
       RETURN_IF_ERROR(check_interrupt());
       has_connected = record_attempt(node_url, result);
+      // The address may belong to a host of another cluster now.
+      if (is_unauthenticated(result)) {
+        refusal = result;
+        refusing_urls.insert(node_url);
+        if (refusing_urls.size() == kMaxRefusingNodeCount && !has_node_answered) return refusal;
+        continue;
+      }
       if (!is_retryable(result)) return result;
+      has_node_answered |= !result.error().message.starts_with(node_url);  // See send_http_request.
 
       // A node's answer says more than a refused connection.
       const bool is_connected = result.error().code != ErrorCode::kIo;
@@ -124,6 +141,7 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
         RETURN_IF_ERROR(sleep_interruptibly(kBackoff));
       }
     }
+    if (!refusal && !has_node_answered) return refusal;
     const double elapsed_s = time_since_first_failure->get_elapsed_s();
     if (!has_connected && elapsed_s > kFirstConnectionTimeoutS) {
       return describe_exhaustion(*error, elapsed_s);
@@ -254,7 +272,7 @@ std::vector<std::string> ClusterClient::rank_nodes(const std::vector<std::string
 
 bool ClusterClient::record_attempt(const std::string& node_url, const Result<void>& result) {
   const std::lock_guard lock(mutex_);
-  if (is_retryable(result)) {
+  if (is_retryable(result) || is_unauthenticated(result)) {
     time_since_failure_[node_url] = {};
   } else {
     time_since_failure_.erase(node_url);

@@ -25,7 +25,7 @@ class ClusterClient {
   // Calls `attempt` with one node after another, beginning with `preferred_urls`, while it fails
   // with kIo, kUnavailable or kDataLoss. Fails with kUnavailable (or that kDataLoss) when
   // `retry_timeout_s` has passed since the first failure, or sooner if no node ever accepted a
-  // connection.
+  // connection. Fails with kUnauthenticated once a round has no other answer of a node.
   Result<void> retry_on_nodes(const Attempt& attempt,
                               const std::vector<std::string>& preferred_urls = {});
 

@@ -230,6 +230,10 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_detail.data());
   const CURLcode code = curl_easy_perform(handle);
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
+  curl_off_t connect_time_us = 0;
+  curl_easy_getinfo(handle, CURLINFO_CONNECT_TIME_T, &connect_time_us);
+  long request_size_bytes = 0;  // A reused connection has no connect time.
+  curl_easy_getinfo(handle, CURLINFO_REQUEST_SIZE, &request_size_bytes);
   curl_easy_reset(handle);  // Drops the pointers into this frame and keeps the connections.
 
   RETURN_IF_ERROR(transfer.callback_outcome);
@@ -237,6 +241,10 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
     return make_error(ErrorCode::kUnauthenticated,
                       "api_url={} would send the token unencrypted; expected https:// or loopback",
                       node_url);
+  }
+  if ((code == CURLE_OPERATION_TIMEDOUT || code == CURLE_ABORTED_BY_CALLBACK) &&
+      connect_time_us == 0 && request_size_bytes == 0) {
+    return make_error(ErrorCode::kIo, "{} accepts no connection", node_url);
   }
   if (code != CURLE_OK) return describe_failure(code, node_url, error_detail.data());
   return std::move(transfer.response);

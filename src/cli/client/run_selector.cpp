@@ -101,6 +101,24 @@ Result<std::vector<std::string>> RunSelector::resolve_ids(ClusterClient& client)
   return run_ids;
 }
 
+Result<std::vector<Error>> RunSelector::remove_unknown_prefixes(ClusterClient& client) {
+  std::vector<std::string> run_ids;
+  std::vector<Error> errors;
+  for (const std::string& prefix : id_prefixes_) {
+    Result<std::string> run_id = resolve_run_id(client, prefix);
+    if (run_id) {
+      run_ids.push_back(*std::move(run_id));
+    } else if (run_id.error().code == ErrorCode::kNotFound) {
+      errors.push_back(run_id.error());
+    } else {
+      return run_id.error();
+    }
+  }
+  if (run_ids.empty() && !errors.empty()) return errors.front();
+  id_prefixes_ = std::move(run_ids);
+  return errors;
+}
+
 Result<void> RunSelector::resolve_ensemble(ClusterClient& client) {
   RunSelector members;
   members.ensemble_ = ensemble_;

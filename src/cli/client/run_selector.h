@@ -34,6 +34,10 @@ class RunSelector {
   Result<std::vector<std::string>> select_run_ids(ClusterClient& client,
                                                   bool omits_retried_runs = false) const;
 
+  // Removes the prefixes that match no run and returns their errors, so that they stop no other
+  // run. Fails instead if none would remain.
+  Result<std::vector<Error>> remove_unknown_prefixes(ClusterClient& client);
+
   // The members without a run, if the selector names a whole ensemble. Otherwise 0.
   Result<int> count_missing_members(ClusterClient& client) const;
 

@@ -42,6 +42,7 @@ class TemporaryCluster {
 
   // Returns the path of the client configuration.
   Result<std::filesystem::path> start(int node_count, int solve_slot_count);
+  bool is_started() const { return !directory_.empty(); }
   void set_has_unwritten_results(bool value) { has_unwritten_results_ = value; }
 
  private:

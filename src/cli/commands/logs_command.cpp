@@ -32,11 +32,17 @@ class LogPrinter {
     if (std::exchange(last_stream_id_, stream_id) != stream_id) text = format_header(entry);
     if (offset_bytes > printed_offset_bytes)
       text += fmt::format("[{} bytes omitted]\n", offset_bytes - printed_offset_bytes);
+    if (!text.empty()) end_line();
     printed_offset_bytes = end_offset_bytes;
-    text += entry.at("text").get<std::string>();
-    if (text.ends_with('\n')) text.pop_back();
+    text = expand_white_space(text + entry.at("text").get<std::string>());
+    if (!text.empty()) is_line_open_ = !text.ends_with('\n');
     entry["run_id"] = run_id_;
-    print_result(entry, expand_white_space(text));
+    print_result_part(entry, text);
+  }
+
+  // An entry may end within a line, which the stream's next entry continues.
+  void end_line() {
+    if (std::exchange(is_line_open_, false)) print_result_part(nullptr, "\n");
   }
 
   bool has_printed() const { return !last_stream_id_.empty(); }
@@ -61,6 +67,7 @@ class LogPrinter {
   const bool prints_run_id_;
   std::map<std::string, int64_t> offsets_by_stream_id_;
   std::string last_stream_id_;
+  bool is_line_open_ = false;
 };
 
 struct LogsCommand {
@@ -87,7 +94,9 @@ struct LogsCommand {
     }
     for (const std::string& run_id : *run_ids) {
       LogPrinter printer(run_id, /*prints_run_id=*/run_ids->size() > 1);
-      RETURN_IF_ERROR(print_log(**client, run_id, printer));
+      const Result<void> printed = print_log(**client, run_id, printer);
+      printer.end_line();
+      RETURN_IF_ERROR(printed);
       if (!printer.has_printed()) print_note(fmt::format("run {} has no such output", run_id));
     }
     return ExitCode::kSuccess;

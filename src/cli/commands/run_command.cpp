@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cli/client/connection.h"
 #include "cli/cluster/local_cluster.h"
@@ -38,6 +39,16 @@ Result<void> catch_exceptions(const std::function<Result<void>()>& function) try
   return make_error(ErrorCode::kIo, "unexpected exception: {}", exception.what());
 } catch (...) {
   return make_error(ErrorCode::kIo, "unexpected exception of an unknown type");
+}
+
+// For a temporary cluster, after an interrupt.
+bool may_have_unwritten_slices(ClusterClient& client, const std::set<std::string>& written_ids) {
+  client.set_retry_timeout_s(1);
+  Result<json> list = json();
+  run_despite_interrupt([&] { list = client.call("GET", "/v1/runs"); });
+  return !list || std::ranges::any_of(list->at("runs"), [&](const json& run) {
+    return run.value("accepted_count", 1) > 0 && !written_ids.contains(run.at("run_id"));
+  });
 }
 
 struct RunCommand {
@@ -151,6 +162,7 @@ struct RunCommand {
     std::map<size_t, Error> write_errors;  // By job index.
     // A partial result is not written, since it would replace an earlier complete one.
     bool has_partial_result = false;
+    std::set<std::string> written_ids;
     const auto write_result = [&](size_t run_index, json& status) -> Result<void> {
       const size_t index = job_indexes[run_index];
       has_partial_result |=
@@ -165,6 +177,7 @@ struct RunCommand {
       });
       if (written) {
         write_errors.erase(index);
+        written_ids.insert(run_ids[run_index]);
         return {};
       }
       const Error error = jobs[index].attribute_error(written.error());
@@ -174,9 +187,10 @@ struct RunCommand {
     };
     cluster.set_has_unwritten_results(true);  // Also if an exception follows.
     const Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids, write_result);
-    // An interrupt abandons the runs that are still active.
-    cluster.set_has_unwritten_results(has_partial_result || !write_errors.empty() ||
-                                      (!statuses && check_interrupt()));
+    cluster.set_has_unwritten_results(
+        has_partial_result || !write_errors.empty() ||
+        (!statuses && (check_interrupt() || (cluster.is_started() &&
+                                             may_have_unwritten_slices(**client, written_ids)))));
     RETURN_IF_ERROR(statuses);
 
     ExitCode exit_code = ExitCode::kSuccess;

@@ -25,6 +25,8 @@ constexpr double kHandlerRetryDelayS = 10;
 // With more pending runs, one brief list replaces the polls of those that are still queued.
 constexpr int kMaxPolledRunCount = 64;
 
+constexpr const char* kMissingRunCode = "not_found";
+
 bool is_unavailable_error(const Result<void>& result) {
   return !result && result.error().code == ErrorCode::kUnavailable;
 }
@@ -49,7 +51,7 @@ json make_missing_status(const std::string& run_id, const json& last_status, con
               {"slice_count", 0}, {"error_bound", 0}, {"work_ratio", 0}};
   if (!last_status.is_null()) status.update(last_status);
   status["state"] = "failed";
-  status["error"] = {{"code", "not_found"}, {"message", error.message}};
+  status["error"] = {{"code", kMissingRunCode}, {"message", error.message}};
   return status;
 }
 
@@ -71,7 +73,7 @@ struct AwaitedRun {
   Result<void> poll(size_t index, const OutcomeHandler& handle_outcome) {
     if (is_active(status)) {
       Result<json> new_status = run.get_status();
-      if (handle_outcome && !new_status && new_status.error().code == ErrorCode::kNotFound)
+      if (!new_status && new_status.error().code == ErrorCode::kNotFound)
         new_status = make_missing_status(run.get_id(), status, new_status.error());
       RETURN_IF_ERROR(new_status);
       status = *std::move(new_status);
@@ -200,6 +202,11 @@ Result<std::vector<json>> wait_for_runs(Connection& connection,
   for (AwaitedRun& run : runs) statuses.push_back(std::move(run.status));
   if (std::ranges::any_of(statuses, is_active)) return result.error();
   return statuses;
+}
+
+Result<void> check_run_exists(const json& status) {
+  if (status.value(json::json_pointer("/error/code"), "") != kMissingRunCode) return {};
+  return Error{ErrorCode::kNotFound, status.at("error").at("message")};
 }
 
 std::string format_run_state(const json& status) {

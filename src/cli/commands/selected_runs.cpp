@@ -22,6 +22,9 @@ Result<ExitCode> SelectedRuns::apply_operation(const Operation& operation, const
                                                bool repeats_conflicts) {
   const Result<ClusterClient*> client = connection.get_client();
   RETURN_IF_ERROR(client);
+  const Result<std::optional<ExitCode>> prefix_exit_code =
+      report_unknown_prefixes(selector, **client);
+  RETURN_IF_ERROR(prefix_exit_code);
   const Result<std::vector<std::string>> run_ids = selector.select_run_ids(**client);
   RETURN_IF_ERROR(run_ids);
   std::vector<std::optional<Result<nlohmann::json>>> answers(run_ids->size());
@@ -39,7 +42,7 @@ Result<ExitCode> SelectedRuns::apply_operation(const Operation& operation, const
   Result<void> outcome = run_in_parallel(run_count, kRequestThreadCount, apply_to_run);
   if (outcome && repeats_conflicts && run_count > 1)
     outcome = run_in_parallel(run_count, /*thread_count=*/1, apply_to_run);
-  std::optional<ExitCode> exit_code;
+  std::optional<ExitCode> exit_code = *prefix_exit_code;
   for (const std::optional<Result<nlohmann::json>>& answer : answers) {
     if (!answer) continue;
     if (*answer) {
@@ -52,6 +55,14 @@ Result<ExitCode> SelectedRuns::apply_operation(const Operation& operation, const
   }
   RETURN_IF_ERROR(outcome);
   return exit_code.value_or(ExitCode::kSuccess);
+}
+
+Result<std::optional<ExitCode>> report_unknown_prefixes(RunSelector& selector,
+                                                        ClusterClient& client) {
+  const Result<std::vector<Error>> errors = selector.remove_unknown_prefixes(client);
+  RETURN_IF_ERROR(errors);
+  for (const Error& error : *errors) print_error(error);
+  return errors->empty() ? std::nullopt : std::optional(get_exit_code(ErrorCode::kNotFound));
 }
 
 void print_run_summary(const nlohmann::json& status) {

@@ -25,6 +25,10 @@ struct SelectedRuns {
 };
 
 // The Printer for an operation that answers with a status.
+// Applies RunSelector::remove_unknown_prefixes and prints its errors. Returns their exit code.
+Result<std::optional<ExitCode>> report_unknown_prefixes(RunSelector& selector,
+                                                        ClusterClient& client);
+
 void print_run_summary(const nlohmann::json& status);
 
 }  // namespace parareal::cli

@@ -2,6 +2,7 @@
 #include "cli/client/run_selector.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/run_report.h"
+#include "cli/commands/selected_runs.h"
 #include "cli/support/console.h"
 
 namespace parareal::cli {
@@ -41,6 +42,8 @@ struct WaitCommand {
   Result<ExitCode> execute() {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
+    Result<std::optional<ExitCode>> error_exit_code = report_unknown_prefixes(selector, **client);
+    RETURN_IF_ERROR(error_exit_code);
     // First, or a concurrent submission could add members that are not awaited.
     const Result<int> missing_count = selector.count_missing_members(**client);
     RETURN_IF_ERROR(missing_count);
@@ -51,9 +54,17 @@ struct WaitCommand {
     RETURN_IF_ERROR(statuses);
     ExitCode exit_code = ExitCode::kSuccess;
     for (nlohmann::json& status : *statuses) {
-      if (awaits_delivery) RETURN_IF_ERROR(wait_for_delivery(connection, status));
-      report_outcome(status, exit_code);
+      Result<void> outcome = check_run_exists(status);
+      if (outcome && awaits_delivery) outcome = wait_for_delivery(connection, status);
+      if (outcome) {
+        report_outcome(status, exit_code);
+        continue;
+      }
+      if (outcome.error().code != ErrorCode::kNotFound) return outcome.error();
+      print_error(outcome.error());
+      *error_exit_code = get_exit_code(ErrorCode::kNotFound);
     }
+    if (const std::optional<ExitCode> code = *error_exit_code) return *code;
     if (*missing_count == 0) return exit_code;
     print_warnings(
         "the ensemble is incomplete",

@@ -3,6 +3,8 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include <cstdlib>
+
 #include "cli/jobs/command_job.h"
 #include "cli/jobs/job_bundle.h"
 #include "cli/jobs/job_description.h"
@@ -87,7 +89,11 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
 
   const std::optional<LoadedJob>& earlier_job = continuation->earlier_job;
   if (earlier_job) document["model"].emplace("name", earlier_job->get_problem().model().name());
-  RETURN_IF_ERROR(read_command_keys(document, earlier_job, path.parent_path(), job));
+  // The Python client writes a temporary job file, and cannot tell whether model.directory is a
+  // path.
+  const char* job_directory = std::getenv("PARAREAL_JOB_DIRECTORY");
+  RETURN_IF_ERROR(read_command_keys(
+      document, earlier_job, job_directory ? fs::path(job_directory) : path.parent_path(), job));
   ModelRules& rules = get_rules(document["model"]);
   RETURN_IF_ERROR(
       rules.read_inputs(*source, earlier_job, path.parent_path(), inputs_, document, job));

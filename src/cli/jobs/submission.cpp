@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 #include <set>
+#include <tuple>
 
 #include "bundle/packing/bundle_builder.h"
 #include "cli/jobs/blob_upload.h"
@@ -19,6 +20,7 @@
 #include "job/ensemble_json.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
+#include "protocol/placement/delivering_node.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
@@ -88,8 +90,37 @@ void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch
   }
 }
 
+// The largest job of each set that requires the same of the nodes. Omits a batch whose jobs every
+// node runs alike, since the submissions then accept all or none of them.
+std::set<size_t> select_distinct_requirements(std::span<const LoadedJob> jobs,
+                                              const std::vector<size_t>& indexes) {
+  using Requirements = std::tuple<Digest, int, std::string, std::string, int64_t>;
+  std::map<Requirements, size_t> largest_indexes;
+  std::set<std::optional<double>> memory_sizes_bytes;
+  for (const size_t index : indexes) {
+    const LoadedJob& job = jobs[index];
+    if (job.submitted_status) continue;
+    const pb::Problem& problem = job.get_problem();
+    const Requirements requirements{problem.model().bundle().digest(), job.slots_per_solve,
+                                    get_store_name(job.job), problem.cpu_class(),
+                                    problem.model_memory_bytes()};
+    size_t& largest_index = largest_indexes.try_emplace(requirements, index).first->second;
+    if (job.model_memory_bytes > jobs[largest_index].model_memory_bytes) largest_index = index;
+    memory_sizes_bytes.insert(job.model_memory_bytes);
+  }
+  const bool is_uniform = largest_indexes.size() == 1 && memory_sizes_bytes.size() == 1;
+  std::set<size_t> selected_indexes;
+  for (const auto& [requirements, index] : largest_indexes) {
+    if (!is_uniform || !has_proved_model(jobs[index].get_problem()) ||
+        jobs[index].slots_per_solve > 1) {
+      selected_indexes.insert(index);
+    }
+  }
+  return selected_indexes;
+}
+
 // Returns the storage that the runs of the jobs at `indexes` need. Of the jobs that read_job_files
-// has validated, a node validates only one for each bundle and slot count.
+// has validated, a node validates only those of select_distinct_requirements.
 Result<int64_t> validate_on_nodes(ClusterClient& client, std::span<const LoadedJob> jobs,
                                   const std::vector<size_t>& indexes) {
   std::atomic<int64_t> storage_bytes = 0;
@@ -101,7 +132,7 @@ Result<int64_t> validate_on_nodes(ClusterClient& client, std::span<const LoadedJ
     storage_bytes += plan->value(json::json_pointer("/jobs/0/storage_bytes"), int64_t{0});
     return {};
   };
-  std::set<std::pair<Digest, int>> validated_keys;
+  const std::set<size_t> first_indexes = select_distinct_requirements(jobs, indexes);
   std::vector<size_t> remaining_indexes;
   for (const size_t index : indexes) {
     const LoadedJob& job = jobs[index];
@@ -110,10 +141,8 @@ Result<int64_t> validate_on_nodes(ClusterClient& client, std::span<const LoadedJ
         !checked && !job.job.awaits_predecessor()) {
       return job.attribute_error(checked.error());
     }
-    const bool runs_on_any_node = has_proved_model(job.get_problem()) && job.slots_per_solve == 1;
-    const Digest& bundle_digest = job.get_problem().model().bundle().digest();
     // The first job of a bundle uploads it, and the other nodes then copy it from that one.
-    if (!runs_on_any_node && validated_keys.emplace(bundle_digest, job.slots_per_solve).second) {
+    if (first_indexes.contains(index)) {
       RETURN_IF_ERROR(validate_job(index));
     } else if (can_validate_locally(job)) {
       storage_bytes += job.storage_bytes;
@@ -201,6 +230,21 @@ Result<std::set<int>> find_submitted_indexes(ClusterClient& client,
   RETURN_IF_ERROR(
       run_in_parallel(static_cast<int>(request_ids.size()), kSubmissionThreadCount, look_up_id));
   return indexes;
+}
+
+// The request ID of a remaining retry of the member, if it has the default one.
+Result<std::optional<std::string>> find_member_retry(ClusterClient& client, const json& member) {
+  const Result<json> ensemble =
+      client.call("GET", "/v1/ensembles/" + member.at("ensemble_id").get<std::string>());
+  if (!ensemble && ensemble.error().code != ErrorCode::kNotFound) return ensemble.error();
+  for (const json& run : ensemble ? ensemble->at("members") : json::array()) {
+    const std::string request_id = format_retry_request_id(run.value("retried_run_id", ""));
+    if (run.at("ensemble").at("member_index") == member.at("member_index") &&
+        run.at("run_id") == compute_run_id(request_id)) {
+      return std::optional(request_id);
+    }
+  }
+  return std::optional<std::string>();
 }
 
 // The serial duration of `job` on some of the nodes. A node that fails is left out.
@@ -341,12 +385,21 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given
     // However, a node checks a deadline against the other nodes' runs only a second after them.
     const bool has_fixed_node =
         jobs[index].job.deadline_at_ms() > 0 && jobs.size() <= kMaxSingleNodeBatchSize;
-    Result<json> status =
-        submitted_status
-            ? Result<json>(*submitted_status)
-            : post_with_blobs(
-                  client, "/v1/runs", body, jobs.subspan(index, 1),
-                  has_fixed_node ? 0 : uploading_indexes[index] % kSubmissionThreadCount);
+    const auto post_job = [&] {
+      return post_with_blobs(
+          client, "/v1/runs", body, jobs.subspan(index, 1),
+          has_fixed_node ? 0 : uploading_indexes[index] % kSubmissionThreadCount);
+    };
+    Result<json> status = submitted_status ? Result<json>(*submitted_status) : post_job();
+    // A member's retry takes its place once its first run is deleted.
+    if (!status && status.error().code == ErrorCode::kNotFound && body.contains("ensemble")) {
+      const auto retry_id = find_member_retry(client, body["ensemble"]);
+      RETURN_IF_ERROR(retry_id);
+      if (const std::optional<std::string>& value = *retry_id) {
+        body["request_id"] = *value;
+        status = post_job();
+      }
+    }
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;
@@ -371,6 +424,7 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> given
     if (!statuses[index].is_null()) on_submitted(index, statuses[index]);
   }
   if (result) delete_unused_data_sets(client, *data_set_ids);
+  if (result) result = check_standard_output();
   const bool has_runs = !std::ranges::all_of(statuses, &json::is_null);
   if (!result &&
       (has_runs || result.error().code == ErrorCode::kUnavailable || !check_interrupt())) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/support/console.h"
+#include "cli/support/interrupt.h"
 #include "result/command_result.h"
 #include "scheme/problem/problem.h"
 
@@ -82,7 +84,7 @@ Result<void> CommandOutput::open_destinations() {
   for (const SelectedSlice& slice : selection_) names.insert(get_directory_name(slice));
   const auto open_directories = [this](const fs::path& path,
                                        const std::set<std::string>& slice_names, bool is_exclusive,
-                                       std::unique_ptr<SliceDirectories>& member) -> Result<void> {
+                                       auto& member) -> Result<void> {
     if (path.empty()) return {};
     auto directories = SliceDirectories::create(path, slice_names, is_exclusive, options_.inputs);
     RETURN_IF_ERROR(directories);
@@ -130,8 +132,12 @@ Result<json> CommandOutput::finish(const json& run_description, const std::strin
     summary_["raw_directory"] = options_.raw_directory;
   }
   if (output_directories_) {
-    RETURN_IF_ERROR(output_directories_->commit(
-        options_.steps.step_index ? json() : run_description, partial_label));
+    const auto commit =
+        std::bind_front(&SliceDirectories::commit, output_directories_,
+                        options_.steps.step_index ? json() : run_description, partial_label);
+    RETURN_IF_ERROR(options_.deferred_commits ? output_directories_->check_replaced_slices()
+                                              : commit());
+    if (options_.deferred_commits) options_.deferred_commits->emplace_back(commit);
     summary_["output"] = options_.netcdf_path;
   }
   if (restart_directory_) {
@@ -145,6 +151,22 @@ Result<json> CommandOutput::finish(const json& run_description, const std::strin
   }
   summary_["partial"] = !partial_label.empty();
   return summary_;
+}
+
+Result<void> CommandOutput::keep_partial_result(const json& run_description,
+                                                const std::string& cause) {
+  progress_.reset();
+  if (written_count_ == 0 || !check_interrupt()) return {};
+  const std::string label =
+      format_failure_label(written_count_, static_cast<int>(slices_.size()), cause);
+  if (output_directories_) RETURN_IF_ERROR(output_directories_->stage_description(run_description));
+  for (const SliceDirectories* directories : {raw_directories_.get(), output_directories_.get()}) {
+    if (directories == nullptr) continue;
+    const Result<fs::path> path = directories->commit_separately(label);
+    RETURN_IF_ERROR(path);
+    print_note("note: the results before the failure are in " + path->string());
+  }
+  return {};
 }
 
 std::string CommandOutput::get_directory_name(const SelectedSlice& slice) const {

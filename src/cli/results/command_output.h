@@ -40,6 +40,8 @@ class CommandOutput {
   // `partial_label` is empty for a complete result. Returns a summary like ResultOutput::finish.
   Result<nlohmann::json> finish(const nlohmann::json& run_description,
                                 const std::string& partial_label);
+  // As ResultOutput::keep_partial_result. Does nothing after an interrupt.
+  Result<void> keep_partial_result(const nlohmann::json& run_description, const std::string& cause);
 
  private:
   CommandOutput(OutputOptions options, std::vector<CommandSlice> slices)
@@ -54,7 +56,7 @@ class CommandOutput {
   std::vector<SelectedSlice> selection_;
   int last_state_index_ = -1;  // The source_index of the last selected state.
   std::unique_ptr<SliceDirectories> raw_directories_;
-  std::unique_ptr<SliceDirectories> output_directories_;
+  std::shared_ptr<SliceDirectories> output_directories_;
   std::unique_ptr<SliceDirectories> restart_directory_;
   std::mutex mutex_;
   nlohmann::json summary_ = nlohmann::json::object();

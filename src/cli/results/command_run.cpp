@@ -136,7 +136,8 @@ Result<json> fetch_command_result(std::span<const SavedResult> results,
   const std::string partial_label =
       fmt::format("Partial result of run {}: {} of {} slices.\n", last.get_run().get_id(),
                   last.get_slices().size(), last.get_job().get_problem().slice_count());
-  Result<json> summary = (*output)->finish(description, last.is_partial() ? partial_label : "");
+  Result<json> summary =
+      (*output)->finish(description, last.needs_partial_label() ? partial_label : "");
   if (!summary) return summary;
   summary->update({{"run_id", last.get_run().get_id()},
                    {"slice_count", slices.size()},

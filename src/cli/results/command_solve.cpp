@@ -2,6 +2,7 @@
 
 #include "cli/jobs/command_job.h"
 #include "cli/jobs/job_model.h"
+#include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "job/bundle_json.h"
 #include "result/command_result.h"
@@ -66,7 +67,13 @@ Result<nlohmann::json> solve_command_job(LoadedJob& job, const OutputOptions& op
         *solver, problem, index,
         is_selected ? selection.front().end_step_index : get_end_step_index(problem, index),
         **state, history);
-    if (!slice) return job.attribute_error(slice.error());
+    if (!slice) {
+      const Result<void> kept = (*output)->keep_partial_result(
+          format_run_description(job.job, "", certificates, /*is_partial=*/true),
+          slice.error().message);
+      if (!kept) print_warnings("the results before the failure", {kept.error().message});
+      return job.attribute_error(slice.error());
+    }
     history.checked_scope = slice->checked_scope;
     certificates.push_back(slice->certificate);
     state = slice->state;

@@ -9,6 +9,7 @@
 #include "cli/results/zarr_directory.h"
 #include "cli/support/parallel.h"
 #include "cli/support/temporary_paths.h"
+#include "common/atomic_file.h"
 #include "common/file.h"
 #include "job/json_reader.h"
 #include "netcdf/output/ensemble_file.h"
@@ -46,6 +47,11 @@ class MemberDirectory {
 
 bool has_saved_slice(const json& status) { return status.value("accepted_count", 0) > 0; }
 
+// Whether --step lies outside of the run's steps or saved slices.
+bool is_missing_step_error(const Error& error) {
+  return error.message.starts_with("--step=") || error.message.starts_with("step=");
+}
+
 Result<void> check_completeness(const json& ensemble) {
   if (ensemble.at("state") == "complete") return {};
   const std::string state = ensemble.at("state");
@@ -62,12 +68,8 @@ Result<std::unique_ptr<netcdf::OutputFile>> join_members(const std::vector<Membe
                                                          const fs::path& path) {
   auto file = std::make_unique<netcdf::OutputFile>(path, register_temporary_path);
   RETURN_IF_ERROR(write_ensemble_file(members, *file));
-  const bool is_partial = summary.at("partial");
-  const std::string name = summary.at("name");
-  file->set_text_attributes(kGlobalAttributes,
-                            {{"title", is_partial ? "PARTIAL RESULT: " + name : name},
-                             {"result_status", is_partial ? "partial" : "complete"},
-                             {"ensemble_id", summary.at("ensemble_id")}});
+  write_result_status(*file, summary.at("name"), summary.at("partial"));
+  file->set_text_attributes(kGlobalAttributes, {{"ensemble_id", summary.at("ensemble_id")}});
   RETURN_IF_ERROR(file->close_file());
   return file;
 }
@@ -110,7 +112,7 @@ Result<void> complete_settings(ClusterClient& client, json& statuses) {
 
 using MemberPathGetter = std::function<fs::path(int member_index)>;
 
-// Fetches each member that has a saved slice, and sets the summary's error_bound.
+// Fetches each member that has a saved slice and any --step, and sets the summary's error_bound.
 Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const FetchOptions& options,
                                                 const MemberPathGetter& get_path, int thread_count,
                                                 json& summary) {
@@ -122,6 +124,7 @@ Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const Fet
   ProgressBars progress;
   int fetched_count = 0;
   double error_bound = 0;
+  std::optional<Error> missing_step_error;
   const auto fetch_member = [&](int status_index) -> Result<void> {
     const json& status = statuses[status_index];
     const int index = status.at("ensemble").at("member_index");
@@ -137,9 +140,15 @@ Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const Fet
     const Result<RemoteRun> run = RemoteRun::create(client, status.at("run_id"));
     RETURN_IF_ERROR(run);
     const Result<json> result = fetch_result(*run, options.read, output_options, options.chain);
-    if (!result)
-      return make_error(result.error().code, "member {}: {}", index, result.error().message);
     const std::lock_guard lock(mutex);
+    if (!result) {
+      const Error error =
+          make_error(result.error().code, "member {}: {}", index, result.error().message);
+      if (!options.read.allows_partial || !is_missing_step_error(result.error())) return error;
+      member.path.clear();
+      missing_step_error = error;
+      return {};
+    }
     // Those of the series include the rounding of their records.
     for (const char* key : {"/error_bound", "/means/error_bound", "/snapshots/error_bound"})
       error_bound = std::max(error_bound, result->value(json::json_pointer(key), 0.0));
@@ -147,6 +156,7 @@ Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const Fet
     return {};
   };
   RETURN_IF_ERROR(run_in_parallel(static_cast<int>(statuses.size()), thread_count, fetch_member));
+  if (missing_step_error && fetched_count == 0) return *missing_step_error;
   summary["error_bound"] = error_bound;
   return members;
 }
@@ -168,6 +178,7 @@ Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& optio
                       "--output={} is invalid for an ensemble; expected the name of a NetCDF file",
                       path.string());
   }
+  RETURN_IF_ERROR(check_named_path(path));
   const MemberDirectory directory(path);
   RETURN_IF_ERROR(directory.create_directory());
   const Result<std::vector<MemberResult>> members =
@@ -190,13 +201,8 @@ Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& optio
 
 std::string format_member_name(int index) { return fmt::format("member_{:03}", index); }
 
-// Fails if `path` holds a member that this fetch would not replace.
-Result<void> check_no_other_members(const fs::path& path, const json& summary) {
-  std::set<std::string> names;
-  for (const json& status : summary.at("members")) {
-    if (has_saved_slice(status))
-      names.insert(format_member_name(status.at("ensemble").at("member_index")));
-  }
+// Fails if `path` holds a member other than those with `names`.
+Result<void> check_no_other_members(const fs::path& path, const std::set<std::string>& names) {
   constexpr std::string_view kPrefix = "member_";
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
     const std::string name = entry.path().filename();
@@ -221,18 +227,35 @@ Result<void> write_directories(ClusterClient& client, const FetchOptions& option
                       "DIRECTORY");
   }
   const fs::path description_path = path / "ensemble.json";
-  if (fs::is_directory(path)) RETURN_IF_ERROR(check_no_other_members(path, summary));
-  // It appears last, so an interrupted fetch is not taken for the whole ensemble.
+  std::set<std::string> names;
+  for (const json& status : summary.at("members")) {
+    if (has_saved_slice(status))
+      names.insert(format_member_name(status.at("ensemble").at("member_index")));
+  }
+  if (fs::is_directory(path)) RETURN_IF_ERROR(check_no_other_members(path, names));
   std::error_code error;
   fs::create_directories(path, error);
-  if (!error) fs::remove(description_path, error);
   if (error)
     return make_error(ErrorCode::kIo, "cannot write to {}: {}", path.string(), error.message());
+  // No member is replaced before all have been downloaded and checked.
+  std::vector<std::function<Result<void>()>> commits;
+  OutputOptions output_options = options.output;
+  output_options.deferred_commits = &commits;
   const auto get_path = [&](int index) { return path / format_member_name(index); };
-  RETURN_IF_ERROR(fetch_members(client, options, get_path, /*thread_count=*/1, summary));
-  const std::string text = format_json(summary) + "\n";
-  RETURN_IF_ERROR(write_new_file(description_path, std::as_bytes(std::span(text))));
-  return sync_path(description_path);
+  const Result<std::vector<MemberResult>> members = fetch_members(
+      client, {options.read, output_options, options.chain}, get_path, /*thread_count=*/1, summary);
+  RETURN_IF_ERROR(members);
+  names.clear();
+  for (const MemberResult& member : *members) names.insert(member.path.filename());
+  RETURN_IF_ERROR(check_no_other_members(path, names));
+  // The label covers the time in which the directory holds both old and new members.
+  const fs::path label_path = path / kPartialLabelFileName;
+  RETURN_IF_ERROR(replace_file(label_path, "The fetch of an ensemble has not ended; repeat it.\n"));
+  fs::remove(description_path);
+  for (const auto& commit : commits) RETURN_IF_ERROR(commit());
+  RETURN_IF_ERROR(replace_file(description_path, format_json(summary) + "\n"));
+  fs::remove(label_path);
+  return sync_path(path);
 }
 
 }  // namespace

@@ -81,6 +81,19 @@ std::set<int64_t> list_released_steps(const RunChain& chain) {
   return steps;
 }
 
+std::map<int, Digest> list_released_digests(const RunChain& chain) {
+  std::map<int, Digest> digests;
+  int slice_offset = 0;
+  for (const SavedResult& result : chain.results) {
+    for (int index = 0; index < std::ssize(result.get_slices()); ++index) {
+      if (!result.has_output(index))
+        digests[slice_offset + index] = result.get_slices()[index].certificate.output().digest();
+    }
+    slice_offset += static_cast<int>(result.get_slices().size());
+  }
+  return digests;
+}
+
 bool can_stream_output(const SavedResult& result, const StepSelection& selection, int slice_index,
                        const ResultOutput& output) {
   const pb::Problem& problem = result.get_job().get_problem();
@@ -180,10 +193,15 @@ Result<nlohmann::json> fetch_chain(const RemoteRun& run, const ReadOptions& read
       output_options.needs_model() ? last.load_model_description() : ModelDescription{};
   RETURN_IF_ERROR(model);
   if (!output_options.restart_path.empty()) RETURN_IF_ERROR(last.check_inheritable_bounds());
-  const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
-      output_options,
-      {last.get_job(), &*model, last.get_run().get_id(), static_cast<int>(last.get_slices().size()),
-       last.is_partial(), chain->earlier_runs, chain->unverified_label});
+  ResultSource source{last.get_job(),
+                      &*model,
+                      last.get_run().get_id(),
+                      static_cast<int>(last.get_slices().size()),
+                      last.needs_partial_label(),
+                      chain->earlier_runs,
+                      chain->unverified_label};
+  if (output_options.steps.is_default()) source.released_digests = list_released_digests(*chain);
+  const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(output_options, source);
   RETURN_IF_ERROR(output);
   last.unload_model();
 

@@ -25,6 +25,8 @@
 namespace parareal::cli {
 namespace {
 
+constexpr std::string_view kContradictionCode = "error_bound_contradicted";
+
 Result<void> check_finite_state(std::span<const double> state, int64_t step_index) {
   if (is_within_range(state)) return {};
   return make_error(ErrorCode::kModelFailure, "the state at step_index={} is not finite",
@@ -49,24 +51,37 @@ class BackgroundWriter {
   Result<void> write_diagnostics(std::vector<double> diagnostics) {
     RETURN_IF_ERROR(flush());
     pending_write_ = std::async(std::launch::async, [this, values = std::move(diagnostics)] {
-      return output_.append_diagnostics(values);
+      return record_outcome(output_.append_diagnostics(values));
     });
     return {};
   }
 
   Result<void> flush() { return pending_write_.valid() ? pending_write_.get() : Result<void>{}; }
 
+  // Ends a solve that has failed with `cause`. The output is unusable after a failed write.
+  void keep_partial_result(std::span<const CertifiedSlice> slices, const std::string& cause) {
+    std::ignore = flush();
+    if (has_write_failed_ || !check_interrupt()) return;
+    if (const Result<void> kept = output_.keep_partial_result(slices, cause); !kept)
+      print_warnings("the results before the failure", {kept.error().message});
+  }
+
  private:
+  Result<void> record_outcome(Result<void> outcome) {
+    has_write_failed_ |= !outcome;
+    return outcome;
+  }
+
   Result<void> write_record() {
     RETURN_IF_ERROR(check_finite_state(record_.values, record_.step_index));
     record_.digest = compute_digest(record_.values);
     const Result<PreparedState> state = output_.prepare(std::exchange(record_, {}));
-    RETURN_IF_ERROR(state);
-    return output_.append(*state);
+    return record_outcome(state ? output_.append(*state) : state.error());
   }
 
   ResultOutput& output_;
   StateRecord record_{};
+  bool has_write_failed_ = false;
   std::future<Result<void>> pending_write_;  // Its destructor waits, so it is declared last.
 };
 
@@ -78,18 +93,18 @@ Result<void> probe_slice(ModelInstance& model, const pb::Problem& problem, int s
     RETURN_IF_ERROR(probe.validity);
     if (probe.result.contradiction().empty()) continue;
     return make_error(ErrorCode::kModelFailure,
-                      "error_bound_contradicted: a probe contradicts the growth bound of model {}, "
+                      "{}: a probe contradicts the growth bound of model {}, "
                       "on which the bound of the inherited error rests: {}",
-                      problem.model().name(), probe.result.contradiction());
+                      kContradictionCode, problem.model().name(), probe.result.contradiction());
   }
   return {};
 }
 
-Result<void> write_serial_states(ModelInstance& model, const pb::Job& job, ResultOutput& output) {
+Result<void> write_serial_states(ModelInstance& model, const pb::Job& job, ResultOutput& output,
+                                 BackgroundWriter& writer) {
   const pb::Problem& problem = job.problem();
   std::vector<double> state(model.get_info().value_count);
   RETURN_IF_ERROR(model.write_initial_state(state));
-  BackgroundWriter writer(output);
   int64_t state_step = problem.first_step_index();
   int probed_slice_index = -1;
   const auto probe_at_boundary = [&]() -> Result<void> {
@@ -158,14 +173,22 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
   if (output.needs_diagnostics()) print_warnings(job.source, get_output_warnings(job.job));
-  RETURN_IF_ERROR(write_serial_states(**model, job.job, output));
-  RETURN_IF_ERROR((*model)->check_results());
+  BackgroundWriter writer(output);
+  const Result<void> solved = write_serial_states(**model, job.job, output, writer);
+  // This discards the fault of a failed call, but a change of the model's files spoils all states.
+  if (!solved) std::ignore = (*model)->check_results();
+  if (Result<void> checked = (*model)->check_results(); !checked)
+    return solved ? checked.error() : solved.error();
   // A serial solve has no jump, so its only error is the inherited one.
   std::vector<pb::Certificate> certificates(
       job.job.inherited_error_bound() > 0 ? problem.slice_count() : 0);
   for (int index = 0; index < std::ssize(certificates); ++index)
     certificates[index].set_slice_index(index);
-  return output.finish(certify_slices(job.job, certificates, problem));
+  if (solved) return output.finish(certify_slices(job.job, certificates, problem));
+  const std::string& cause = solved.error().message;
+  const std::string_view code = cause.starts_with(kContradictionCode) ? kContradictionCode : "";
+  writer.keep_partial_result(certify_slices(job.job, certificates, problem, code), cause);
+  return solved.error();
 }
 
 Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutput& output) {
@@ -174,12 +197,14 @@ Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutpu
   const Result<const PararealModel*> model = load_job_model(job);
   RETURN_IF_ERROR(model);
   BackgroundWriter writer(output);
+  std::vector<pb::Certificate> certificates;
   const InProcessOptions executor_options{
       .thread_count = has_proved_model(problem) ? get_core_count() : 1,
       .on_accepted =
           [&](const pb::Certificate& certificate, std::span<const double> /*start*/,
               std::span<const double> state) {
             const int slice_index = certificate.slice_index();
+            certificates.push_back(certificate);
             return writer.write(slice_index, get_end_step_index(problem, slice_index), state);
           },
       .on_diagnostics = [&](std::span<const double> diagnostics) -> Result<void> {
@@ -188,6 +213,11 @@ Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutpu
       }};
   const Result<InProcessRun> run =
       run_in_process(**model, problem, job.get_inputs(), executor_options);
+  if (!run || run->failure) {
+    const std::string code = run ? run->failure->code() : "";
+    writer.keep_partial_result(certify_slices(job.job, certificates, problem, code),
+                               run ? run->failure->message() : run.error().message);
+  }
   RETURN_IF_ERROR(run);
   RETURN_IF_ERROR(writer.flush());
   nlohmann::json status = format_in_process_run(job, *run);

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "bundle/packing/bundle_builder.h"
 #include "cli/jobs/loaded_job.h"
 
 namespace parareal::cli {
@@ -19,13 +20,19 @@ ProtectedInputs::ProtectedInputs(std::span<const LoadedJob> jobs)
         sources_->try_emplace({status.st_dev, status.st_ino}, source);
     }
   };
-  for (const LoadedJob& job : jobs) {
-    for (const fs::path& path : job.input_paths) {
+  const auto add_paths = [&](const std::vector<fs::path>& paths, const std::string& source) {
+    for (const fs::path& path : paths) {
       // They have different ancestors if the path has a symbolic link.
-      add_with_ancestors(fs::absolute(path), job.source);
+      add_with_ancestors(fs::absolute(path), source);
       std::error_code ignored_error;
-      add_with_ancestors(fs::canonical(path, ignored_error), job.source);
+      add_with_ancestors(fs::canonical(path, ignored_error), source);
     }
+  };
+  std::set<const PackedBundle*> bundles;
+  for (const LoadedJob& job : jobs) {
+    add_paths(job.input_paths, job.source);
+    if (job.packed_bundle && bundles.insert(job.packed_bundle.get()).second)
+      add_paths(job.packed_bundle->get_named_paths(), job.source);
   }
 }
 

@@ -23,7 +23,6 @@ namespace fs = std::filesystem;
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr const char* kPartialLabelFileName = "PARTIAL";
 constexpr double kLockTimeoutS = 5;
 
 bool is_slice_file(const fs::path& path) {
@@ -117,12 +116,11 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
          wait_time.get_elapsed_s() < kLockTimeoutS) {
     RETURN_IF_ERROR(sleep_interruptibly(std::chrono::milliseconds(10)));
   }
-  std::set<std::string> file_names;
+  std::set<std::string> file_names = kept_names_;
   for (const fs::path& file : files) file_names.insert(file.filename());
   RETURN_IF_ERROR(check_no_other_states(path_, file_names, is_single_step_));
   const auto is_kept_state = [&](const fs::path& file) {
-    return (is_slice_file(file) || is_step_file(file)) &&
-           !fs::exists(staging_path_ / file.filename());
+    return (is_slice_file(file) || is_step_file(file)) && !file_names.contains(file.filename());
   };
   const bool keeps_partial_states =
       fs::exists(label_path) && std::ranges::any_of(fs::directory_iterator(path_), is_kept_state);

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "cli/results/partial_paths.h"
 #include "cli/results/protected_inputs.h"
 #include "common/result.h"
 
@@ -37,8 +38,14 @@ class RawDirectory {
   std::filesystem::path get_staged_path(const std::string& name) const {
     return staging_path_ / name;
   }
+  // These existing files are part of the result, and are not written again.
+  void set_kept_names(std::set<std::string> names) { kept_names_ = std::move(names); }
   // A `partial_label` that is not empty is stored as the file PARTIAL.
   Result<void> commit(const std::string& partial_label);
+  // In place of `commit`. Applies commit_partial_directory.
+  Result<std::filesystem::path> commit_separately(const std::string& partial_label) const {
+    return commit_partial_directory(staging_path_, path_, partial_label);
+  }
 
  private:
   RawDirectory(std::filesystem::path path, std::filesystem::path staging_path, bool is_single_step)
@@ -49,6 +56,7 @@ class RawDirectory {
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
   bool is_single_step_;
+  std::set<std::string> kept_names_;
 };
 
 }  // namespace parareal::cli

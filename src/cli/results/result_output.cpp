@@ -7,6 +7,7 @@
 
 #include "cli/results/zarr_directory.h"
 #include "cli/support/console.h"
+#include "cli/support/file_digest.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/temporary_paths.h"
 #include "common/file.h"
@@ -174,7 +175,8 @@ Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostic
     const SeriesFile& file = entry->second;
     RETURN_IF_ERROR(file.writer->append_record(file.prepare_record(std::move(record))));
   }
-  if (options_.shows_progress) progress_->update("slices", ++assembled_count_, slice_count_);
+  ++assembled_count_;
+  if (options_.shows_progress) progress_->update("slices", assembled_count_, slice_count_);
   return {};
 }
 
@@ -205,16 +207,50 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const CertifiedSlice> slic
   return summary_;
 }
 
+Result<void> ResultOutput::keep_partial_result(std::span<const CertifiedSlice> slices,
+                                               const std::string& cause) {
+  progress_.reset();
+  std::vector<std::string> paths;
+  if (raw_directory_ && appended_count_ > 0) {
+    const Result<fs::path> path = raw_directory_->commit_separately(
+        format_failure_label(last_slice_index_ + 1, slice_count_, cause));
+    RETURN_IF_ERROR(path);
+    paths.push_back(*path);
+  }
+  const fs::path first_path =
+      netcdf_files_.empty() ? fs::path() : choose_partial_file_path(options_.netcdf_path);
+  for (const auto& [series, file] : netcdf_files_) {
+    if (file.writer->get_record_count() == 0) continue;
+    paths.push_back(file.path == options_.netcdf_path ? first_path : get_second_path(first_path));
+    file.mark_partial(paths.back());
+    RETURN_IF_ERROR(file.writer->finish(slices));
+    RETURN_IF_ERROR(file.writer->commit_file());
+  }
+  if (!paths.empty())
+    print_note(
+        fmt::format("note: the results before the failure are in {}", fmt::join(paths, " and ")));
+  return {};
+}
+
 Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   std::set<std::string> file_names;
   const auto steps_by_slice = list_steps_by_slice(options_.steps, source);
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
     for (const int64_t step : steps_by_slice[index]) file_names.insert(get_file_name(index, step));
   }
+  // An earlier fetch has written these before the cluster released them.
+  std::vector<std::string> kept_names;
+  for (const auto& [index, digest] : source.released_digests) {
+    const std::string name = format_slice_file_name(index);
+    const Result<Digest> file_digest = compute_file_digest(fs::path(options_.raw_directory) / name);
+    if (file_digest && *file_digest == digest && file_names.insert(name).second)
+      kept_names.push_back(name);
+  }
   Result<std::unique_ptr<RawDirectory>> directory = RawDirectory::create(
       options_.raw_directory, file_names, options_.steps.step_index.has_value(), options_.inputs);
   RETURN_IF_ERROR(directory);
   raw_directory_ = *std::move(directory);
+  raw_directory_->set_kept_names({kept_names.begin(), kept_names.end()});
   return {};
 }
 
@@ -257,6 +293,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
 Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
   const fs::path path = options_.restart_path;
   RETURN_IF_ERROR(options_.inputs.check_replaceable(path));
+  RETURN_IF_ERROR(check_named_path(path));
   for (const auto& [series, file] : netcdf_files_) {
     if (fs::weakly_canonical(fs::absolute(file.path)) != fs::weakly_canonical(fs::absolute(path)))
       continue;

@@ -1,6 +1,7 @@
 // Where a command writes a trajectory: any of raw files, NetCDF results and a restart file.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -27,6 +28,8 @@ struct OutputOptions {
   std::string restart_path{};  // Gets the last selected state.
   bool shows_progress = true;
   ProtectedInputs inputs{};
+  // If set, a command model's result is only staged and checked, and its commit is appended here.
+  std::vector<std::function<Result<void>()>>* deferred_commits = nullptr;
 
   // Adds --raw, --output, --restart, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);
@@ -62,6 +65,8 @@ struct ResultSource {
   // As in ResultDescription.
   std::string unverified_label{};
   bool is_in_process = false;
+  // Of the outputs that StepSelection.released_steps omits, by the index of StateRecord.
+  std::map<int, Digest> released_digests{};
 };
 
 // Nothing appears at the destinations before `finish`.
@@ -91,6 +96,10 @@ class ResultOutput {
 
   // `slices` are the available ones; an exact solve needs none. Returns a summary.
   Result<nlohmann::json> finish(std::span<const CertifiedSlice> slices);
+  // In place of `finish`, if the solve has failed with `cause` and no write has. Writes any
+  // records to the paths of partial_paths.h, and says so. `slices` are as for `finish`.
+  Result<void> keep_partial_result(std::span<const CertifiedSlice> slices,
+                                   const std::string& cause);
 
  private:
   explicit ResultOutput(OutputOptions options) : options_(std::move(options)) {}

@@ -146,6 +146,7 @@ Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
     }
   }
   predecessor->truncate_slices(last_slice->certificate.slice_index() + 1);
+  predecessor->set_continuation(result);
   return std::optional(*std::move(predecessor));
 }
 

@@ -59,6 +59,11 @@ class SavedResult {
   const LoadedJob& get_job() const { return job_; }
   const std::vector<SavedSlice>& get_slices() const { return slices_; }
   bool is_partial() const { return status_.at("state") != "complete"; }
+  // A run that a complete one continues has all the slices that their chain needs.
+  bool needs_partial_label() const { return is_partial() && !has_complete_continuation_; }
+  void set_continuation(const SavedResult& continuation) {
+    has_complete_continuation_ = !continuation.needs_partial_label();
+  }
   // False for a state that the cluster has released, or will without waiting for anything else.
   bool has_output(int slice_index) const;
   bool has_start_state(int slice_index) const;
@@ -92,6 +97,7 @@ class SavedResult {
   nlohmann::json status_;
   LoadedJob job_;
   std::vector<SavedSlice> slices_;
+  bool has_complete_continuation_ = false;
   std::unique_ptr<SolverPool> solvers_;
   std::unique_ptr<ModelInstance> model_;
 };

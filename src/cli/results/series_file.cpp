@@ -3,16 +3,26 @@
 #include "cli/results/zarr_directory.h"
 #include "cli/support/console.h"
 #include "cli/support/temporary_paths.h"
-#include "netcdf/file/dataset.h"
+#include "netcdf/output/file_origin.h"
 #include "netcdf/output/output_file.h"
 #include "result/job_result.h"
 
 namespace parareal::cli {
 namespace {
 
-Result<std::unique_ptr<ArrayFile>> create_array_file(const std::filesystem::path& path) {
+Result<RenamableFile> create_array_file(const std::filesystem::path& path) {
+  RETURN_IF_ERROR(check_named_path(path));
   if (is_zarr_path(path)) return create_zarr_directory(path);
-  return {std::make_unique<netcdf::OutputFile>(path, register_temporary_path)};
+  auto file = std::make_unique<netcdf::OutputFile>(path, register_temporary_path);
+  auto set_path = std::bind_front(&netcdf::OutputFile::set_path, file.get());
+  return RenamableFile{std::move(file), set_path};
+}
+
+Error refuse_other_file(const std::filesystem::path& path) {
+  return make_error(ErrorCode::kConflict,
+                    "the output {} exists, and is no result of parareal; move it, or choose "
+                    "another path",
+                    path.string());
 }
 
 }  // namespace
@@ -27,26 +37,38 @@ Result<SeriesFile> SeriesFile::create(const std::filesystem::path& path,
   RETURN_IF_ERROR(region);
   description.fields = std::move(region->fields);
   description.variable_names = selection.list_variable_names();
-  Result<std::unique_ptr<ArrayFile>> file = create_array_file(path);
+  Result<RenamableFile> file = create_array_file(path);
   RETURN_IF_ERROR(file);
-  auto writer = ResultWriter::create(*std::move(file), std::move(description));
+  const auto mark_partial = [array_file = file->file.get(), set_path = file->set_path,
+                             title = description.title](const std::filesystem::path& new_path) {
+    write_result_status(*array_file, title, /*is_partial=*/true);
+    set_path(new_path);
+  };
+  auto writer = ResultWriter::create(std::move(file->file), std::move(description));
   RETURN_IF_ERROR(writer);
   return SeriesFile{path, *std::move(writer),
-                    ranges->empty() ? std::vector<RegionSegment>() : list_segments(region->boxes)};
+                    ranges->empty() ? std::vector<RegionSegment>() : list_segments(region->boxes),
+                    mark_partial};
+}
+
+void write_result_status(ArrayFile& file, const std::string& title, bool is_partial) {
+  file.set_text_attributes(kGlobalAttributes,
+                           {{"title", is_partial ? "PARTIAL RESULT: " + title : title},
+                            {"result_status", is_partial ? "partial" : "complete"}});
+}
+
+Result<void> check_named_path(const std::filesystem::path& path) {
+  if (netcdf::read_file_origin(path) != netcdf::FileOrigin::kOtherProgram) return {};
+  return refuse_other_file(path);
 }
 
 Result<void> check_derived_path(const std::filesystem::path& path) {
-  if (std::error_code error;
-      !std::filesystem::is_regular_file(path, error) || std::filesystem::is_empty(path))
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error) ||
+                             std::filesystem::is_empty(path) ||
+                             netcdf::read_file_origin(path) == netcdf::FileOrigin::kResult) {
     return {};
-  if (const auto dataset = netcdf::Dataset::open(path)) {
-    const Result<netcdf::Variable> time = (*dataset)->get_variable("time");
-    if (time && time->get_global_attribute("source").starts_with("parareal")) return {};
   }
-  return make_error(ErrorCode::kConflict,
-                    "the output {} exists, and is no result of parareal; move it, or choose "
-                    "another --output",
-                    path.string());
+  return refuse_other_file(path);
 }
 
 Result<void> check_second_path(const std::filesystem::path& path, bool is_written) {

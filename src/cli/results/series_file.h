@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -20,7 +21,16 @@ struct SeriesFile {
   std::filesystem::path path;
   std::unique_ptr<ResultWriter> writer;
   std::vector<RegionSegment> segments;  // Of a record; empty selects all of it.
+  // Labels the file as partial, and has its commit use another path. Call it before `finish`.
+  std::function<void(const std::filesystem::path&)> mark_partial;
 };
+
+// Replaces the attributes that say whether the result is partial.
+void write_result_status(ArrayFile& file, const std::string& title, bool is_partial);
+
+// For a file that the user has named. Fails if it is a NetCDF file of another program, as an input
+// of a stored job may be.
+Result<void> check_named_path(const std::filesystem::path& path);
 
 // For a NetCDF file whose name the user has not given. Fails if it has content, but no result.
 Result<void> check_derived_path(const std::filesystem::path& path);

@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kPartialLabelFileName = "PARTIAL";
 constexpr size_t kMaxDescriptionSizeBytes = size_t{16} << 20;
 
 std::vector<fs::path> list_entries(const fs::path& directory) {
@@ -123,18 +122,30 @@ Result<void> SliceDirectories::write_slice(const std::string& name,
   return replace_file(directory / kSliceDescriptionName, format_description_file(description));
 }
 
+Result<void> SliceDirectories::check_replaced_slices() {
+  std::set<fs::path> replacing_slices;
+  for (const fs::path& slice : list_entries(staging_path_)) {
+    const Result<bool> is_replacing = check_replaced_slice(slice, path_ / slice.filename());
+    RETURN_IF_ERROR(is_replacing);
+    if (*is_replacing) replacing_slices.insert(slice);
+  }
+  replacing_slices_ = std::move(replacing_slices);
+  return {};
+}
+
+Result<void> SliceDirectories::stage_description(const nlohmann::json& run_description) const {
+  return replace_file(staging_path_ / kRunDescriptionName,
+                      format_description_file(run_description));
+}
+
 Result<void> SliceDirectories::commit(const nlohmann::json& run_description,
                                       const std::string& partial_label) {
   const std::vector<fs::path> staged_slices = list_entries(staging_path_);
   const bool is_new = !fs::exists(path_);
   const fs::path& directory = is_new ? staging_path_ : path_;
   const fs::path label_path = directory / kPartialLabelFileName;
-  std::set<fs::path> replacing_slices;
-  for (const fs::path& slice : staged_slices) {
-    const Result<bool> is_replacing = check_replaced_slice(slice, path_ / slice.filename());
-    RETURN_IF_ERROR(is_replacing);
-    if (*is_replacing) replacing_slices.insert(slice);
-  }
+  if (!replacing_slices_) RETURN_IF_ERROR(check_replaced_slices());
+  const std::set<fs::path> replacing_slices = replacing_slices_.value_or(std::set<fs::path>());
   // The label also covers the time in which the directory holds both old and new slices.
   if (!partial_label.empty() || (!is_new && is_exclusive_))
     RETURN_IF_ERROR(replace_file(label_path, partial_label));

@@ -4,9 +4,11 @@
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <string>
 
+#include "cli/results/partial_paths.h"
 #include "cli/results/protected_inputs.h"
 #include "storage/blob_file.h"
 
@@ -33,9 +35,18 @@ class SliceDirectories {
   // Either archive may be null. Thread-safe.
   Result<void> write_slice(const std::string& name, const nlohmann::json& description,
                            const BlobFile* state, const BlobFile* outputs) const;
-  // A null `run_description` and an empty `partial_label` are not written. Changes nothing if a
-  // slice of another result has added or modified files, which would be deleted with it.
+  // Fails if a staged slice would replace one of another result that has added or modified files,
+  // which would be deleted with it.
+  Result<void> check_replaced_slices();
+  // For commit_separately.
+  Result<void> stage_description(const nlohmann::json& run_description) const;
+  // A null `run_description` and an empty `partial_label` are not written. First applies
+  // check_replaced_slices, unless that has succeeded.
   Result<void> commit(const nlohmann::json& run_description, const std::string& partial_label);
+  // In place of `commit`. Applies commit_partial_directory.
+  Result<std::filesystem::path> commit_separately(const std::string& partial_label) const {
+    return commit_partial_directory(staging_path_, path_, partial_label);
+  }
 
  private:
   SliceDirectories(std::filesystem::path path, std::filesystem::path staging_path,
@@ -52,6 +63,8 @@ class SliceDirectories {
   const std::filesystem::path path_;
   const std::filesystem::path staging_path_;
   const bool is_exclusive_;
+  // The staged slices that replace other ones, once they are checked.
+  std::optional<std::set<std::filesystem::path>> replacing_slices_;
 };
 
 }  // namespace parareal::cli

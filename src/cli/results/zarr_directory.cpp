@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/support/file_digest.h"
 #include "cli/support/temporary_paths.h"
 #include "common/file.h"
 
@@ -62,6 +63,28 @@ Result<void> check_replaceable(const fs::path& path) {
                     path.string());
 }
 
+// Every writer of a result stores .zmetadata last, so a later chunk is another program's, or a
+// copy. Fails if there is one, unless the directory `new_path` has the same bytes.
+Result<void> check_chunks_are_unchanged(const fs::path& path, const fs::path& new_path) {
+  std::error_code error;
+  const fs::file_time_type end_time = fs::last_write_time(path / ".zmetadata", error);
+  if (error) return {};
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
+    if (!entry.is_regular_file() || !is_chunk_file(entry) || entry.last_write_time() <= end_time)
+      continue;
+    const Result<Digest> digest = compute_file_digest(entry);
+    RETURN_IF_ERROR(digest);
+    const Result<Digest> new_digest =
+        compute_file_digest(new_path / entry.path().lexically_relative(path));
+    if (new_digest && *new_digest == *digest) continue;
+    return make_error(ErrorCode::kConflict,
+                      "the chunk {} was modified after --output had written it; move or delete {}, "
+                      "or choose another path",
+                      entry.path().string(), path.string());
+  }
+  return {};
+}
+
 class ZarrDirectory final : public ZarrDestination {
  public:
   explicit ZarrDirectory(fs::path path)
@@ -76,6 +99,8 @@ class ZarrDirectory final : public ZarrDestination {
     if (mkdir(temporary_path_.c_str(), 0777) != 0) return make_errno_error("create", path_);
     return {};
   }
+
+  void set_path(const fs::path& path) { path_ = path; }
 
   Result<void> write_chunk(const ZarrObject& chunk) override {
     const fs::path path = temporary_path_ / chunk.key;
@@ -101,6 +126,7 @@ class ZarrDirectory final : public ZarrDestination {
   // RENAME_EXCHANGE would be atomic, but network file systems lack it.
   Result<void> commit() override {
     RETURN_IF_ERROR(check_replaceable(path_));
+    RETURN_IF_ERROR(check_chunks_are_unchanged(path_, temporary_path_));
     const fs::path replaced_path = add_temporary_suffix(path_);
     if (std::rename(path_.c_str(), replaced_path.c_str()) != 0 && errno != ENOENT)
       return make_errno_error("rename", path_);
@@ -116,7 +142,7 @@ class ZarrDirectory final : public ZarrDestination {
   }
 
  private:
-  const fs::path path_;
+  fs::path path_;
   const fs::path temporary_path_;
 };
 
@@ -126,12 +152,13 @@ bool is_zarr_path(const fs::path& path) {
   return boost::iequals(path.extension().string(), kZarrExtension);
 }
 
-Result<std::unique_ptr<ArrayFile>> create_zarr_directory(const fs::path& path) {
+Result<RenamableFile> create_zarr_directory(const fs::path& path) {
   RETURN_IF_ERROR(check_replaceable(path));
   // rename would replace a symbolic link.
   auto directory = std::make_shared<ZarrDirectory>(fs::weakly_canonical(fs::absolute(path)));
   RETURN_IF_ERROR(directory->create_temporary_directory());
-  return create_zarr_file(std::move(directory));
+  return RenamableFile{create_zarr_file(directory),
+                       std::bind_front(&ZarrDirectory::set_path, directory.get())};
 }
 
 }  // namespace parareal::cli

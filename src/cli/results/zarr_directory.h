@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "result/zarr_file.h"
 
@@ -10,7 +11,14 @@ namespace parareal::cli {
 // Whether the name ends in .zarr, in any letter case.
 bool is_zarr_path(const std::filesystem::path& path);
 
-// Its commit replaces a file, an empty directory or an earlier result. Refuses any other directory.
-Result<std::unique_ptr<ArrayFile>> create_zarr_directory(const std::filesystem::path& path);
+struct RenamableFile {
+  std::unique_ptr<ArrayFile> file;
+  // Replaces the path of the commit by another in the same directory. Valid as long as `file`.
+  std::function<void(const std::filesystem::path&)> set_path;
+};
+
+// Its commit replaces a file, an empty directory or an unchanged earlier result. Refuses any other
+// directory.
+Result<RenamableFile> create_zarr_directory(const std::filesystem::path& path);
 
 }  // namespace parareal::cli

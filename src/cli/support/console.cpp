@@ -17,11 +17,11 @@ bool is_json_output = false;
 std::FILE* result_stream = stdout;
 std::atomic<int> result_error_number = 0;
 
-void write_line(std::FILE* stream, std::string_view text) {
+void write_line(std::FILE* stream, std::string_view text, std::string_view line_end = "\n") {
   std::string line = escape_control_characters(text);
-  line += '\n';
+  line += line_end;
   const bool is_written =
-      std::fwrite(line.data(), line.size(), 1, stream) == 1 && std::fflush(stream) == 0;
+      std::fwrite(line.data(), 1, line.size(), stream) == line.size() && std::fflush(stream) == 0;
   if (!is_written && stream == result_stream) result_error_number = errno;
 }
 
@@ -61,6 +61,11 @@ void print_result(const nlohmann::json& value, std::string_view text) {
   }
 }
 
+void print_result_part(const nlohmann::json& value, std::string_view text) {
+  if (!is_json_output) return write_line(result_stream, text, /*line_end=*/"");
+  if (!value.is_null()) print_json_line(value);
+}
+
 void print_note(std::string_view text) { write_line(stderr, text); }
 
 void print_warnings(std::string_view source, const std::vector<std::string>& warnings) {
@@ -72,9 +77,14 @@ void print_warnings(std::string_view source, const std::vector<std::string>& war
 void print_error(const Error& error) { print_note("error: " + error.message); }
 
 std::string escape_control_characters(std::string_view text) {
-  std::string escaped(text);
-  std::ranges::replace_if(
-      escaped, [](unsigned char byte) { return byte < ' ' && byte != '\n'; }, '?');
+  std::string escaped;
+  for (const unsigned char byte : text) {
+    // U+0080 to U+009F are control characters too.
+    const bool ends_c1_character = escaped.ends_with('\xc2') && byte >= 0x80 && byte < 0xa0;
+    if (ends_c1_character) escaped.pop_back();
+    const bool is_control = ends_c1_character || byte == 0x7f || (byte < ' ' && byte != '\n');
+    escaped += is_control ? '?' : static_cast<char>(byte);
+  }
   return escaped;
 }
 

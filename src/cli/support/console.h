@@ -21,6 +21,8 @@ Result<void> check_standard_output();
 void print_json_line(const nlohmann::json& value);
 // Prints `value` with --json and `text` otherwise.
 void print_result(const nlohmann::json& value, std::string_view text);
+// As print_result, but adds no newline to `text`, and prints no null `value`.
+void print_result_part(const nlohmann::json& value, std::string_view text);
 void print_note(std::string_view text);
 void print_warnings(std::string_view source, const std::vector<std::string>& warnings);
 void print_error(const Error& error);

@@ -14,6 +14,7 @@ namespace {
 constexpr unsigned kHangupTimeoutS = 2;
 
 std::atomic<int> pending_signal = 0;
+thread_local bool is_signal_hidden = false;
 
 // A further signal ends the process even if the removal blocks.
 void install_fatal_handler(int signal_number) {
@@ -51,14 +52,20 @@ void install_interrupt_handlers(bool is_second_signal_fatal) {
 }
 
 Result<void> check_interrupt() {
-  if (pending_signal == 0) return {};
+  if (pending_signal == 0 || is_signal_hidden) return {};
   return make_error(ErrorCode::kIo, "interrupted by signal {}", pending_signal.load());
+}
+
+void run_despite_interrupt(const std::function<void()>& function) {
+  is_signal_hidden = true;
+  function();
+  is_signal_hidden = false;
 }
 
 Result<void> sleep_interruptibly(std::chrono::milliseconds duration) {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point end = Clock::now() + duration;
-  while (pending_signal == 0 && Clock::now() < end) {
+  while (check_interrupt() && Clock::now() < end) {
     std::this_thread::sleep_until(std::min(end, Clock::now() + std::chrono::milliseconds(50)));
   }
   return check_interrupt();

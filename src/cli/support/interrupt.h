@@ -4,6 +4,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 #include "common/result.h"
 
@@ -12,6 +13,8 @@ namespace parareal::cli {
 void install_interrupt_handlers(bool is_second_signal_fatal = true);
 // Fails if a signal has arrived.
 Result<void> check_interrupt();
+// Hides a pending signal from this thread during `function`, which must be brief.
+void run_despite_interrupt(const std::function<void()>& function);
 // Fails as soon as a signal arrives.
 Result<void> sleep_interruptibly(std::chrono::milliseconds duration);
 // Ends the process with the signal that arrived, if any.

@@ -43,6 +43,8 @@ class OutputFile final : public ArrayFile {
 
   Result<void> close_file() override;
   Result<void> commit() override;
+  // Replaces the path of `commit` by another on the same file system.
+  void set_path(const std::filesystem::path& path) { path_ = path; }
 
   // Makes a call of the library that ArrayFile has no function for. `call` returns its status.
   void call_with_file_id(std::string_view subject, const std::function<int(int file_id)>& call);

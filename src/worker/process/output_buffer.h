@@ -20,6 +20,8 @@ class OutputBuffer {
   void append_text(std::string_view text);
   bool is_empty() const { return text_.empty(); }
   bool has_line() const { return text_.find('\n') != std::string::npos; }
+  // False if the buffer is empty, or has only the first bytes of a UTF-8 character.
+  bool has_character() const;
   // Requires !is_empty(). The chunk ends with a line if it can, and else with a UTF-8 character.
   void send_chunk(const OutputSink& sink);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <vector>
 
 #include "common/utf8.h"
 
@@ -34,6 +35,18 @@ TEST(OutputBufferTest, ChunksAreValidTextAtTheirOffsetsAndIncludeTheEnd) {
     EXPECT_EQ(last_offset_bytes, stream.size());
     EXPECT_LE(last_offset_bytes - unsent_offset_bytes, OutputBuffer::kMaxSizeBytes);
   }
+}
+
+TEST(OutputBufferTest, CharacterThatIsWrittenInTwoPartsIsInOneChunk) {
+  OutputBuffer buffer;
+  std::vector<std::string> chunks;
+  const OutputSink add_chunk = [&](int64_t, const std::string& text) { chunks.push_back(text); };
+  buffer.append_text("1 \xe2\x82");
+  buffer.send_chunk(add_chunk);
+  EXPECT_FALSE(buffer.has_character());
+  buffer.append_text("\xac");
+  buffer.send_chunk(add_chunk);
+  EXPECT_EQ(chunks, (std::vector<std::string>{"1 ", "€"}));
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ void WorkerOutput::schedule_chunk() {
     const auto self = weak_self.lock();
     if (!self) return;
     self->is_chunk_scheduled_ = false;
-    if (self->sink_ && !self->buffer_.is_empty()) self->buffer_.send_chunk(self->sink_);
+    if (self->sink_ && self->buffer_.has_character()) self->buffer_.send_chunk(self->sink_);
     self->schedule_chunk();
   });
 }
