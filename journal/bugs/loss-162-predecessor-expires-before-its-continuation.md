@@ -15,3 +15,12 @@ continuation only while its predecessor is active.
 **Cost.** A held continuation keeps its predecessor on disk.
 
 **Test.** `test_expiry_waits_for_a_queued_continuation` in `tests/runs/test_run_selection.py`.
+
+## Within the gossip delay
+
+The simulator showed the remaining form by withholding the continuation's summary from the predecessor's holders.
+
+**Fix.** Before a queued continuation is acknowledged, the predecessor's register names it, and an expiry needs the catalog to show that each named run no longer waits. The register has at most 16 IDs, so an
+ensemble needs 16 decisions. A further member relies on gossip only if all of those end before its own summary has spread.
+
+**Cost.** One more request to the predecessor's holders for each queued continuation. **Test.** `AwaitedRunTest.HoldersThatLackTheContinuationsSummaryKeepItsPredecessor`.

@@ -23,3 +23,16 @@
 two copies of an Open request, the late one can still leave an empty data set after the deletion, which expires in 7 days.
 
 **Test.** `tests/cluster/test_repeated_changes.py`.
+
+## Clients that name no IDs
+
+A plain HTTP client that timed out on a paused node and repeated `DELETE /v1/data-sets/NAME` elsewhere still lost the next data set of that name. The same held for a token's name.
+
+**Fix.** A node checks that the client still waits, after it has resolved a name and before it sends the change. The kernel receives the end of the stream while the process is paused.
+If the client waits, it has made no later request, so the name still means what it meant. An Open request also carries the generation that its lookup has found, and never creates a later one.
+
+**Cost.** A client that shuts down its output after its request gets 503 if the node has not begun the change within 100 ms.
+
+**Limit.** A node cannot tell a late request from a new one if the network delivers it but not the close. The two have equal bytes, so only the IDs of docs/http-api.md help then.
+
+**Tests.** `test_paused_node_drops_the_changes_of_a_client_that_has_failed_over`, `DataSetTest.LateOpeningCreatesNothingAfterAnotherImportAndTheDeletion`.

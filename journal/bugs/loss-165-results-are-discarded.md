@@ -14,3 +14,10 @@
 **Cost.** A failed `run` leaves its directory under `TMPDIR` until the user deletes it.
 
 **Test.** `tests/cli/test_destinations.py`, `tests/packaging/test_slurm_results.py`.
+
+## Local solves and interrupts
+
+A failed `serial` or `run --in-process` now commits what it has staged under new paths (`results/partial_paths.h`), with the partial label and any disproof of its bounds. Nothing is kept
+after a failed write, or if the model's files have changed. An interrupted `run` asks its temporary cluster for saved slices, and keeps the directory if there are any, or no answer.
+
+**Cost.** Partial results and kept directories stay until the user deletes them. **Test.** `tests/cli/test_kept_results.py`.

@@ -11,3 +11,9 @@
 means and snapshots. The file beside a NetCDF result gets the checks of a single run.
 
 **Test.** `test_ensemble_is_not_mixed_with_the_members_of_another` and `test_bound_of_an_ensemble_covers_its_rounded_means` in `tests/cli/test_destinations.py`.
+
+## A fetch that fails midway
+
+Each member of a command ensemble was committed as soon as it was downloaded. All are now staged and checked first. During the renames, the directory has a file `PARTIAL` and no `ensemble.json`.
+
+**Cost.** The disk holds both ensembles until then. **Test.** `test_failed_ensemble_fetch_does_not_mix_two_ensembles` in `tests/cli/test_kept_results.py`.

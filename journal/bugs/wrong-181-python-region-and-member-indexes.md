@@ -12,3 +12,9 @@ a key that only job files have stays NaN.
 
 **Test.** `test_index_of_a_region_may_be_text` in `python/tests/test_python_threads.py`, `test_deleted_member_keeps_its_index` in `tests/runs/test_run_selection.py`,
 `test_repeated_ensemble_has_the_settings_of_its_earlier_members` in `tests/cli/test_destinations.py`.
+
+## Keys that only job files have
+
+A repeated submission now adds its settings to the run's record. They are stored beside the job, whose hash covers the first ones (`record/ensemble_membership.h`). A retry gets them from the earlier runs of its member.
+
+**Cost.** One decision for each member that gains a setting. **Test.** `test_repeated_ensemble_has_every_setting_of_its_earlier_members` in `tests/runs/test_ended_runs.py`.

@@ -1,21 +1,13 @@
-"""Ensembles with a missing, retried or earlier member."""
+"""Ensembles whose members have several owners."""
 
-import pytest
 from support.scenarios import TINY_JOB, assert_promise, known_issue
-
-PERTURBATION = {"perturbation": {"count": 2, "amplitude": 0.01}}
-
-
-@pytest.fixture
-def job_keys():
-    return TINY_JOB | {"ensemble": PERTURBATION}
 
 
 @known_issue("promise-165")
-def test_ensemble_includes_a_member_that_was_submitted_alone(cluster, make_job, tmp_path):
-    arguments = ["submit", make_job(name="trial"), "--request-id", "trial"]
-    cluster.run(*arguments, "--member", 0)
-    cluster.run("wait", *cluster.run(*arguments).stdout.split())
-    options = ["--ensemble", "trial", "--output", tmp_path / "trial.nc"]
+def test_ensemble_includes_the_members_of_all_its_owners(cluster, make_job, tmp_path):
+    job_path = make_job(**TINY_JOB, name="groups", ensemble={"values": {"owner": ["a", "b"]}})
+    statuses = cluster.read_json_lines("submit", job_path)
+    cluster.run("wait", *(status["run_id"] for status in statuses))
+    options = ["--ensemble", statuses[0]["ensemble"]["ensemble_id"], "--output", tmp_path / "a.nc"]
     process = cluster.run("fetch", *options, exit_code=None)
     assert_promise(process.returncode == 0, process.stderr)

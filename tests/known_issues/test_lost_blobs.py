@@ -1,13 +1,8 @@
 """Data sets and saved states whose disks are lost, and the cost of a data set's references."""
 
-import concurrent.futures
 import re
-import signal
-import threading
-import time
 from pathlib import Path
 
-import pytest
 from support import faults
 from support.data_sets import (
     find_blob_files,
@@ -16,7 +11,6 @@ from support.data_sets import (
     write_forced_job,
     write_forcing,
 )
-from support.harness import poll_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.run_records import restart_with_keys
 from support.scenarios import (
@@ -65,40 +59,6 @@ def test_fetch_ends_if_the_recomputation_of_a_state_fails(
     cluster.start_nodes()
     with start_command(cluster, "fetch", run_id, "--raw", tmp_path / "raw") as process:
         assert_promise(has_exited(process, 15), "fetch has neither a result nor an error")
-
-
-@known_issue("loss-200", is_race=True)
-@pytest.mark.parametrize("paused_index", range(3))
-def test_refused_deletion_of_a_data_set_has_no_later_effect(start_cluster, tmp_path, paused_index):
-    """The bug needs a pause of the data set's first holder, which the API does not name."""
-    cluster = start_cluster(3)
-    live_index = (paused_index + 1) % 3
-    write_forcing(tmp_path, day_count=4)
-    path = f"/v1/data-sets/{import_forcing(cluster, tmp_path)['data_set_id']}"
-    run_id = cluster.complete_run(write_forced_job(tmp_path, DATA_SET_INPUTS, steps=2, slices=1))
-    stop_event, status_codes = threading.Event(), set()
-
-    def repeat_deletion():
-        while not stop_event.is_set():
-            status_codes.add(cluster.send_request(live_index, "DELETE", path).status)
-
-    def is_deleted():
-        return cluster.send_request(live_index, "GET", path).status == 404
-
-    try:
-        # The pause must begin between a deletion's lookup and its change.
-        with concurrent.futures.ThreadPoolExecutor(8) as executor:
-            for _ in range(8):
-                executor.submit(repeat_deletion)
-            time.sleep(0.3)
-            stop_event.set()
-            cluster.signal_node(paused_index, signal.SIGSTOP)
-        cluster.make_client(live_index).run("delete", run_id)
-    finally:
-        cluster.signal_node(paused_index, signal.SIGCONT)
-    if status_codes != {409}:
-        pytest.skip(f"status_codes={status_codes} include an uncertain outcome")
-    assert_promise(not poll_until(is_deleted, 3), "every deletion got 409, and one was executed")
 
 
 @known_issue("hang-181", is_race=True)

@@ -6,7 +6,7 @@ import resource
 import pytest
 import xarray
 from support.command_models import COUNTER_SCRIPT, write_counter_job
-from support.harness import compute_digests, wait_until
+from support.harness import compute_digests
 from support.isolation import requires_namespaces
 from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 from support.run_records import restart_with_keys
@@ -167,15 +167,6 @@ def test_retry_under_another_isolation_reaches_the_cluster(start_cluster, make_j
     cluster.complete_run(make_job())
     process = cluster.run("retry", run_id, "--retry-timeout", 3, exit_code=None)
     assert_promise(process.returncode != 3, process.stderr)
-
-
-@known_issue("promise-167")
-def test_logs_replace_every_control_character(cluster, make_job, tmp_path):
-    compile_slab_plugin(tmp_path, r'puts("residual \xc2\x9b" "2J\x7f"); fflush(stdout);')
-    run_id = cluster.complete_run(make_job())
-    wait_until(lambda: "residual" in cluster.run("logs", run_id).stdout)
-    text = cluster.run("logs", run_id).stdout
-    assert_promise("\x9b" not in text and "\x7f" not in text, ascii(text))
 
 
 @known_issue("wrong-180")

@@ -4,7 +4,6 @@ import sys
 import time
 
 import numpy as np
-import xarray
 from runs import test_disproved_bounds as growth_model
 from support import faults
 from support.command_models import write_counter_job
@@ -48,68 +47,6 @@ def test_time_key_of_a_steady_input_is_refused(client, tmp_path):
     job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
     process = client.run("serial", job_path, "--output", tmp_path / "out.nc", exit_code=None)
     assert_promise("time_stamp" in process.stderr, process.stderr)
-
-
-@known_issue("loss-164")
-def test_fetch_keeps_a_chunk_that_the_user_has_changed(cluster, make_job, tmp_path):
-    arguments = [
-        "fetch",
-        cluster.complete_run(make_job(**TINY_JOB)),
-        "--output",
-        tmp_path / "a.zarr",
-    ]
-    cluster.run(*arguments)
-    chunk_path = max((tmp_path / "a.zarr/temperature").glob("[0-9]*"))
-    chunk_path.write_bytes(b"changed by the user")
-    cluster.run(*arguments, exit_code=None)
-    assert_promise(chunk_path.read_bytes() == b"changed by the user", chunk_path)
-
-
-@known_issue("loss-165")
-def test_failed_run_in_process_writes_its_finished_slices(client, make_job, tmp_path):
-    compile_slab_plugin(tmp_path, "if (first_step_index >= 6) return 1; state[0] += step_count;")
-    job_path = make_job(**SLAB_JOB | {"model": {"source": str(tmp_path / "slab.so")}})
-    options = ["--in-process", "--output", tmp_path / "results"]
-    process = client.run("run", job_path, *options, exit_code=None)
-    assert process.returncode != 0
-    assert_promise(list(tmp_path.glob("results/*.nc")), process.stderr)
-
-
-@known_issue("wrong-160")
-def test_failed_ensemble_fetch_does_not_mix_two_ensembles(cluster, tmp_path):
-    def complete_ensemble(name, increments):
-        ensemble = {"values": {"model": {"variables": {"increment": increments}}}}
-        job_path = write_counter_job(tmp_path / f"{name}.toml", ensemble=ensemble)
-        cluster.run("wait", *cluster.run("submit", job_path).stdout.split())
-
-    def read_first_output(member_index):
-        return (directory / f"member_00{member_index}/slice_00000/outputs/sum_1.txt").read_text()
-
-    directory = tmp_path / "result"
-    complete_ensemble("earlier", [1, 2])
-    complete_ensemble("later", [3, 4])
-    cluster.run("fetch", "--ensemble", "earlier", "--output", directory)
-    # An edited file makes the fetch of the second member fail.
-    (directory / "member_001/slice_00000/outputs/sum_2.txt").write_text("edited\n")
-    process = cluster.run("fetch", "--ensemble", "later", "--output", directory, exit_code=None)
-    assert process.returncode != 0
-    outputs = [int(read_first_output(index)) for index in range(2)]
-    assert_promise(outputs in ([1, 2], [3, 4]), outputs)
-
-
-@known_issue("wrong-181")
-def test_repeated_ensemble_has_every_setting_of_its_earlier_members(cluster, make_job, tmp_path):
-    def complete_ensemble(values):
-        keys = {"name": "extended", "slices": 4, "model": TINY_JOB["model"] | {"dt_s": 600}}
-        job_path = make_job(**keys, ensemble={"values": values})
-        job_path.write_text(job_path.read_text().replace("steps = 4000", 'duration = "1 day"'))
-        cluster.run("wait", *cluster.run("submit", job_path, "--request-id", "more").stdout.split())
-
-    complete_ensemble({"model": {"seed": [1]}})
-    complete_ensemble({"duration": ["1 day", "2 days"], "model": {"seed": [1, 2]}})
-    cluster.run("fetch", "--ensemble", "extended", "--output", tmp_path / "result.nc")
-    durations = xarray.load_dataset(tmp_path / "result.nc")["duration"].values.tolist()
-    assert_promise(durations[0] == "1 day", durations)
 
 
 @known_issue("security-100")

@@ -7,6 +7,7 @@ from support.scenarios import (
     SLEEPING_JOB,
     assert_promise,
     known_issue,
+    run_disabled_simulator_test,
 )
 
 
@@ -19,3 +20,10 @@ def test_concurrent_batches_are_not_submitted_in_part(start_cluster, make_job):
         processes = executor.map(lambda _: cluster.run("submit", *paths, exit_code=None), range(2))
     run_counts = [len(process.stdout.split()) for process in processes]
     assert_promise(set(run_counts) <= {0, len(paths)}, f"run_counts={run_counts}")
+
+
+@known_issue("promise-104")
+def test_submission_that_a_deletion_overtakes_leaves_no_run():
+    run_disabled_simulator_test(
+        "DataSetTest.DISABLED_SubmissionThatADeletionOvertakesLeavesNoRun", "has a run"
+    )
