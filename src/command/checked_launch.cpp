@@ -29,7 +29,7 @@ Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launc
   int count = 0;
   bool is_read_name_used = false;
   for (const StateFile& file : launch.list_state_files()) {
-    if (!file.is_modified || !find_matching_pattern({pattern}, file.name)) continue;
+    if (file.is_carried || !find_matching_pattern({pattern}, file.name)) continue;
     ++count;
     is_read_name_used |= *names.get_read_name(file.name) == names.apply_rule(index, file.name);
   }
@@ -133,6 +133,9 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
       if (find_matching_pattern({launch.get_plan().output_patterns[index]}, file.name))
         output.patterns.push_back(model.outputs(index));
     }
+  }
+  for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
+    for (LaunchFile& file : *list) file.converts_hdf5 = launch.is_first_version();
   }
   restart::assign_output_kinds(files.outputs, [&](const std::string& placeholder) {
     const Result<std::string> text = launch.get_variables().render(placeholder);

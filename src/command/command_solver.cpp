@@ -7,7 +7,9 @@
 #include "host/scratch_directory.h"
 #include "restart/carried_files.h"
 #include "restart/dropped_files.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/model/task_execution.h"
+#include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
@@ -161,9 +163,14 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
 
   Result<LaunchFiles> files = context.run_launch(steps.first_step_index, end_step, nullptr);
   if (!files || slice_index == 0) return files;
-  if (is_first_version && !history.is_saved && end_step == options.boundary_steps.back() &&
+  if (is_first_version && !history.is_saved &&
+      (history.is_last_slice || end_step == options.boundary_steps.back()) &&
       can_carry_files(problem_, options.boundary_steps)) {
-    RETURN_IF_ERROR(restart::check_dropped_files(context));
+    const Result<std::string> refusal =
+        restart::find_required_dropped_file(context, slice_index + 1);
+    RETURN_IF_ERROR(refusal);
+    if (!refusal->empty())
+      return make_error(ErrorCode::kInvalidArgument, "{}{}", kWrongStatesPrefix, *refusal);
   }
   // Release 0.5.0 has stored only kinds, and a run without outputs has none.
   const restart::CheckedScope& scope = history.checked_scope;
@@ -194,11 +201,15 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
                       static_cast<int>(task.kind()), inputs.size());
   }
   const StepRange steps = get_step_range(problem_, task.slice_index());
+  SliceHistory history{.initial_state = initial_state,
+                       .is_saved = task.restart_evidence() == kSavedSliceEvidence};
+  if (!history.is_saved) {
+    history.checked_scope = {
+        {task.checked_output_kinds().begin(), task.checked_output_kinds().end()},
+        task.restart_evidence()};
+  }
   const Result<SliceArchives> archives =
-      solve(steps, inputs.front(), get_output_path(0), get_output_path(1),
-            {{{task.checked_output_kinds().begin(), task.checked_output_kinds().end()},
-              task.restart_evidence()},
-             initial_state});
+      solve(steps, inputs.front(), get_output_path(0), get_output_path(1), history);
   if (!archives && archives.error().code == ErrorCode::kInvalidArgument) {
     CommandTaskOutput refusal;  // Every host would give it, so it is the task's value.
     refusal.result.set_failure(escape_invalid_utf8(archives.error().message));

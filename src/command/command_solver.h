@@ -25,6 +25,7 @@ struct SliceHistory {
   restart::CheckedScope checked_scope{};
   const BlobFile* initial_state = nullptr;  // The run's, or null for none.
   bool is_saved = false;  // The caller has the slice's digests, so not even the first is checked.
+  bool is_last_slice = false;  // Of a partial result.
 };
 
 struct CommandTaskOutput {

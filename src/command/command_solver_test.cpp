@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "common/test_directory.h"
+#include "scheme/certificate/disproof.h"
 
 namespace parareal {
 namespace {
@@ -65,6 +66,7 @@ TEST_F(CommandSolverTest, RefusesAStoredRunWhoseStateNeedsADroppedFile) {
   ASSERT_FALSE(archives);
   EXPECT_THAT(archives.error().message, HasSubstr("restarting changes the model's state"));
   EXPECT_THAT(archives.error().message, HasSubstr("from slice_index=4 on are wrong"));
+  EXPECT_TRUE(archives.error().message.starts_with(kWrongStatesPrefix));
 }
 
 TEST_F(CommandSolverTest, RefusesAStoredRunWhoseOutputsNeedADroppedFile) {
@@ -82,6 +84,15 @@ echo $((total + $2 - $1)) > restart_$((1000 + $2)))");
   EXPECT_EQ(archives->check_step_count, 0);
   EXPECT_EQ(unpack_archive(archives->state, get_path("final"))->size(), 1);
   EXPECT_EQ(*read_file(get_path("final/restart_1012"), 100), "12\n");
+}
+
+TEST_F(CommandSolverTest, StoredProblemSavesNoMovedOrCopiedFile) {
+  get_model().add_outputs("out_*");
+  const Result<SliceArchives> archives = solve_last_slice(
+      "/bin/cp -p restart_new out_old; /bin/mv restart_new restart_old; echo $2 > restart_new");
+  ASSERT_TRUE(archives) << archives.error().message;
+  EXPECT_EQ(unpack_archive(archives->state, get_path("final"))->size(), 1);
+  EXPECT_FALSE(archives->outputs);
 }
 
 // Release 0.5.0 may have reported the slice's certificate, whose work must not change.

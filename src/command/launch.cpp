@@ -19,7 +19,8 @@ Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange st
     : image_(image),
       model_(problem.model().command()),
       steps_(steps),
-      carries_files_(carries_files),
+      is_first_version_(problem.model().version() == kFirstCommandModelVersion),
+      carries_files_(carries_files || !is_first_version_),
       variables_(problem, steps),
       state_variables_(TemplateVariables::create_for_state(
           problem, steps.first_step_index + steps.step_count)) {}
@@ -31,9 +32,7 @@ Launch::~Launch() {
 Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb::Problem& problem,
                                                StepRange steps, const BlobFile* start_state,
                                                const restart::StateOverrides& overrides) {
-  std::unique_ptr<Launch> launch(new Launch(
-      image, problem, steps,
-      overrides.carries_files || problem.model().version() != kFirstCommandModelVersion));
+  std::unique_ptr<Launch> launch(new Launch(image, problem, steps, overrides.carries_files));
   Result<LaunchPlan> plan =
       make_launch_plan(launch->model_, launch->variables_, launch->state_variables_);
   RETURN_IF_ERROR(plan);
@@ -79,13 +78,15 @@ Result<void> Launch::classify_written_files() {
   Result<std::map<std::string, FileChange>> changes =
       list_file_changes(get_work_directory(), staged_files_);
   RETURN_IF_ERROR(changes);
+  const auto is_copied = [](const auto& entry) { return entry.second == FileChange::kCopied; };
+  if (!carries_files_) std::erase_if(*changes, is_copied);
   for (const auto& [name, change] : *changes) {
     if (change == FileChange::kNone || !find_matching_pattern(plan_.state_patterns, name)) continue;
     state_files_.push_back({{name, get_work_directory() / name},
-                            /*is_modified=*/change == FileChange::kModified,
-                            /*is_carried=*/false});
+                            /*is_carried=*/change == FileChange::kCopied});
   }
   const Result<void> outcome = carries_files_ ? carry_start_files(*changes) : Result<void>();
+  if (is_first_version_) std::erase_if(*changes, is_copied);
   for (const auto& [name, change] : *changes) {
     if (change == FileChange::kNone || find_matching_pattern(plan_.state_patterns, name)) continue;
     const ArchiveSource file{name, get_work_directory() / name};
@@ -109,7 +110,6 @@ Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& change
     if (!name || replaced_names.contains(read_name) || written_names.contains(read_name)) continue;
     if (changes.erase(read_name) > 0) {
       state_files_.push_back({{*name, get_work_directory() / read_name},
-                              /*is_modified=*/false,
                               /*is_carried=*/true});
     } else if (std::error_code error; exists(image_.model_directory / read_name, error)) {
       return make_error(ErrorCode::kModelFailure,

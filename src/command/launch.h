@@ -12,13 +12,13 @@
 namespace parareal {
 
 // The model versions of a problem. The states of the first, which release 0.5.0 has stored, lack
-// the files that their launch has not written.
+// the files whose content their launch has not produced, and so do its outputs.
 inline constexpr const char* kFirstCommandModelVersion = "command";
 inline constexpr const char* kCommandModelVersion = "command-2";
 
 struct StateFile : ArchiveSource {
-  bool is_modified;  // As FileChange::kModified.
-  bool is_carried;   // It is a file of the start state that the launch has not replaced.
+  // The launch has not produced its content: it has left a start file, or copied or moved one.
+  bool is_carried;
 };
 
 class Launch {
@@ -43,6 +43,7 @@ class Launch {
   // The first has the command's standard output and error, and exists from the start of `run` on.
   const std::vector<ArchiveSource>& list_log_files() const { return log_files_; }
 
+  bool is_first_version() const { return is_first_version_; }
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
   const StateNames& get_end_state_names() const { return end_state_names_; }
@@ -63,6 +64,7 @@ class Launch {
   const ModelImage& image_;
   const pb::CommandModel& model_;
   const StepRange steps_;
+  const bool is_first_version_;
   const bool carries_files_;
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;

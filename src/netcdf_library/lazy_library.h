@@ -77,6 +77,7 @@ PARAREAL_LAZY_FUNCTION(nc_enddef);
 PARAREAL_LAZY_FUNCTION(nc_free_string);
 PARAREAL_LAZY_FUNCTION(nc_get_att);
 PARAREAL_LAZY_FUNCTION(nc_get_att_double);
+PARAREAL_LAZY_FUNCTION(nc_get_att_int);
 PARAREAL_LAZY_FUNCTION(nc_get_att_string);
 PARAREAL_LAZY_FUNCTION(nc_get_chunk_cache);
 PARAREAL_LAZY_FUNCTION(nc_get_vara);

@@ -60,9 +60,11 @@ class FileCopier {
   // NetCDF hides some objects, such as an attribute with a name that it reserves.
   Result<bool> is_copy_complete(const std::filesystem::path& path) const {
     if (!is_hdf5()) return true;
-    const Result<std::optional<Hdf5Objects>> objects = list_netcdf_objects(file_);
+    const Result<std::optional<Hdf5Objects>> objects =
+        list_netcdf_objects(file_, file_.converts_hdf5);
     RETURN_IF_ERROR(objects);
-    const Result<std::optional<Hdf5Objects>> copies = list_netcdf_objects({file_.name, path});
+    const Result<std::optional<Hdf5Objects>> copies =
+        list_netcdf_objects({file_.name, path}, file_.converts_hdf5);
     RETURN_IF_ERROR(copies);
     return *objects && *copies && std::ranges::all_of(**objects, [&](const std::string& name) {
       const size_t offset = name.rfind(':');
@@ -231,7 +233,7 @@ class FileCopier {
 
 Result<void> canonicalize_file(const LaunchFile& file,
                                std::span<const std::string> volatile_attributes) {
-  const Result<std::unique_ptr<NetcdfFile>> source = NetcdfFile::open(file);
+  const Result<std::unique_ptr<NetcdfFile>> source = NetcdfFile::open(file, file.converts_hdf5);
   RETURN_IF_ERROR(source);
   if (*source == nullptr) return {};
   FileCopier copier(file, **source, volatile_attributes);

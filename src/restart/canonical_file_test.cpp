@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <cstring>
 #include <numeric>
 
 #include "common/test_directory.h"
@@ -117,6 +118,36 @@ TEST_F(CanonicalFileTest, LeavesOtherFilesUnchanged) {
   for (const char* content : {"", "CDF", "history = Friday\n"}) {
     EXPECT_EQ(read_canonical_content(write_text_file(get_path("a"), content)), content);
   }
+}
+
+// Has a dimension scale and a dataset of `type`, but nothing that only NetCDF writes.
+LaunchFile write_file_with_a_scale(const std::filesystem::path& path, hid_t type) {
+  const hid_t file = H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+  const hsize_t length = 1;
+  const hid_t space = H5Screate_simple(1, &length, nullptr);
+  H5Dclose(H5Dcreate2(file, "heat", type, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
+  const hid_t scale =
+      H5Dcreate2(file, "x", H5T_IEEE_F64LE, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT);
+  const hid_t text_type = H5Tcopy(H5T_C_S1);
+  const hid_t scalar = H5Screate(H5S_SCALAR);
+  for (const auto& [name, text] : {std::pair("CLASS", "DIMENSION_SCALE"), std::pair("NAME", "x")}) {
+    H5Tset_size(text_type, std::strlen(text) + 1);
+    const hid_t attribute = H5Acreate2(scale, name, text_type, scalar, H5P_DEFAULT, H5P_DEFAULT);
+    H5Awrite(attribute, text_type, text);
+    H5Aclose(attribute);
+  }
+  for (const hid_t id : {scalar, text_type, scale, space, file}) H5Idec_ref(id);
+  return {.name = "restart.h5", .path = path};
+}
+
+TEST_F(CanonicalFileTest, ConvertsTheHdf5OfAStoredProblemOnlyIfNothingIsLost) {
+  LaunchFile file = write_file_with_a_scale(get_path("a"), H5T_IEEE_F64LE);
+  EXPECT_EQ(read_canonical_content(file).find("_NCProperties"), std::string::npos);
+  file.converts_hdf5 = true;
+  EXPECT_NE(read_canonical_content(file).find("_NCProperties"), std::string::npos);
+  write_file_with_a_scale(file.path, H5T_STD_B8LE);
+  const std::string bytes = read_content(file);
+  EXPECT_TRUE(read_canonical_content(file) == bytes);
 }
 
 TEST_F(CanonicalFileTest, DoesNotReadTheFilesThatAnHdf5FileNames) {

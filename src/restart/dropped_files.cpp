@@ -16,12 +16,14 @@ using Request = pb::InspectionRequest;
 struct RepeatedSlice {
   LaunchFiles stored;    // As the run has computed it.
   LaunchFiles complete;  // Its state also has the carried files.
+  std::string refusal{};
 };
 
 // `slices` are the latest ones before the slice of `slice_index`, which has written `files`.
-Result<void> compare_with_one_launch(const SplitCheckContext& context, size_t slice_index,
-                                     const std::deque<RepeatedSlice>& slices,
-                                     const LaunchFiles& files) {
+// Returns the refusal, or an empty string.
+Result<std::string> compare_with_one_launch(const SplitCheckContext& context, size_t slice_index,
+                                            const std::deque<RepeatedSlice>& slices,
+                                            const LaunchFiles& files) {
   const std::vector<int64_t>& steps = context.options.boundary_steps;
   const Result<LaunchFiles> whole =
       context.run_launch(steps[slice_index - 1], steps[slice_index + 1],
@@ -39,10 +41,8 @@ Result<void> compare_with_one_launch(const SplitCheckContext& context, size_t sl
   if (has_equal_state)
     difference = context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, outputs, whole->outputs);
   remove_files(*whole);
-  RETURN_IF_ERROR(difference);
-  if (difference->empty()) return {};
-  return make_error(
-      ErrorCode::kInvalidArgument,
+  if (!difference || difference->empty()) return difference;
+  return fmt::format(
       "restarting changes the model's {}: the launch from step {} to {} needs a restart file that "
       "the states of model_version=\"command\" lack, because a launch has not rewritten it: {}. "
       "The slices from slice_index={} on are wrong. Submit the job again",
@@ -74,25 +74,29 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
     if (*is_equal) return RepeatedSlice{*stored, *complete};
     remove_files(*complete);
   }
-  if (!has_same_start)
-    RETURN_IF_ERROR(compare_with_one_launch(context, slice_index, slices, *stored));
-  return RepeatedSlice{*stored, *stored};  // The model is right without the carried files.
+  const Result<std::string> refusal =
+      has_same_start ? std::string()
+                     : compare_with_one_launch(context, slice_index, slices, *stored);
+  RETURN_IF_ERROR(refusal);
+  // Without a refusal, the model is right without the carried files.
+  return RepeatedSlice{*stored, *stored, *refusal};
 }
 
 }  // namespace
 
-Result<void> check_dropped_files(const SplitCheckContext& context) {
+Result<std::string> find_required_dropped_file(const SplitCheckContext& context, int slice_count) {
   std::deque<RepeatedSlice> slices;
-  for (size_t index = 0; index + 1 < context.options.boundary_steps.size(); ++index) {
+  for (int index = 0; index < slice_count; ++index) {
     const Result<RepeatedSlice> slice = repeat_slice(context, index, slices);
     RETURN_IF_ERROR(slice);
+    if (!slice->refusal.empty()) return slice->refusal;
     slices.push_back(*slice);
     if (slices.size() <= 2) continue;
     remove_files(slices.front().stored);
     remove_files(slices.front().complete);
     slices.pop_front();
   }
-  return {};
+  return std::string();
 }
 
 }  // namespace parareal::restart

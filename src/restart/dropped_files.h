@@ -2,13 +2,16 @@
 // has left unwritten. They keep those bytes, so a launch may miss such a file.
 #pragma once
 
+#include <string>
+
 #include "common/result.h"
 #include "restart/check_context.h"
 
 namespace parareal::restart {
 
-// Repeats all slices with and without those files. Fails with kInvalidArgument if that changes a
-// slice, unless the slice without them equals one launch of it and its predecessor.
-Result<void> check_dropped_files(const SplitCheckContext& context);
+// Repeats the first `slice_count` slices with and without those files. Returns a refusal if that
+// changes a slice, unless the slice without them equals one launch of it and its predecessor.
+// Otherwise returns an empty string.
+Result<std::string> find_required_dropped_file(const SplitCheckContext& context, int slice_count);
 
 }  // namespace parareal::restart

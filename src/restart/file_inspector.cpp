@@ -23,6 +23,7 @@ void encode_files(std::span<const LaunchFile> files, EncodedFiles& encoded_files
     encoded.set_kind(file.kind);
     encoded.set_start_step(file.start_step);
     encoded.set_is_carried(file.is_carried);
+    encoded.set_converts_hdf5(file.converts_hdf5);
     for (const auto& [name, value] : file.expected_values) {
       pb::InspectedFile::ExpectedValue& entry = *encoded.add_expected_values();
       entry.set_name(name);
@@ -41,7 +42,8 @@ std::vector<LaunchFile> decode_files(const EncodedFiles& encoded_files) {
                    .patterns = {encoded.patterns().begin(), encoded.patterns().end()},
                    .kind = encoded.kind(),
                    .start_step = encoded.start_step(),
-                   .is_carried = encoded.is_carried()});
+                   .is_carried = encoded.is_carried(),
+                   .converts_hdf5 = encoded.converts_hdf5()});
     for (const pb::InspectedFile::ExpectedValue& entry : encoded.expected_values())
       file.expected_values.emplace(entry.name(), entry.value());
   }

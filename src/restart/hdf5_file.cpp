@@ -28,6 +28,9 @@ bool is_atomic_type(const Hdf5Handle& type, bool is_attribute) {
 
 class ObjectLister {
  public:
+  explicit ObjectLister(bool allows_foreign_objects)
+      : allows_foreign_objects_(allows_foreign_objects) {}
+
   herr_t visit_file(hid_t root) {
     const herr_t status = visit_object(root, ".");
     if (status != kContinue) return status;
@@ -37,7 +40,9 @@ class ObjectLister {
       return static_cast<ObjectLister*>(lister)->visit_object(group, name);
     };
     const herr_t link_status = H5Lvisit(root, H5_INDEX_NAME, H5_ITER_NATIVE, visit_link, this);
-    return link_status == kContinue && !has_netcdf_attribute_ ? kUnsupported : link_status;
+    return link_status == kContinue && !has_netcdf_attribute_ && !allows_foreign_objects_
+               ? kUnsupported
+               : link_status;
   }
 
   const Hdf5Objects& get_objects() const { return objects_; }
@@ -47,7 +52,10 @@ class ObjectLister {
     const Hdf5Handle object(H5Oopen(group, name, H5P_DEFAULT));
     H5O_info_t information{};
     if (H5Oget_info2(object.get(), &information, H5O_INFO_BASIC) < 0) return kFailure;
-    if (!addresses_.insert(information.addr).second) return kUnsupported;
+    if (!addresses_.insert(information.addr).second &&
+        (!allows_foreign_objects_ || information.type == H5O_TYPE_GROUP)) {
+      return kUnsupported;
+    }
     if (information.type != H5O_TYPE_GROUP &&
         (information.type != H5O_TYPE_DATASET || !is_netcdf_dataset(object))) {
       return kUnsupported;
@@ -63,11 +71,13 @@ class ObjectLister {
 
   // NetCDF would invent dimensions for an array that is no scale and has none. A failure to
   // read an attribute shows when the attributes are visited.
-  static bool is_netcdf_dataset(const Hdf5Handle& dataset) {
+  bool is_netcdf_dataset(const Hdf5Handle& dataset) const {
     const Hdf5Handle properties(H5Dget_create_plist(dataset.get()));
-    return H5Pget_external_count(properties.get()) == 0 &&
-           H5Pget_layout(properties.get()) != H5D_VIRTUAL &&
-           is_atomic_type(Hdf5Handle(H5Dget_type(dataset.get())), /*is_attribute=*/false) &&
+    if (H5Pget_external_count(properties.get()) != 0 ||
+        H5Pget_layout(properties.get()) == H5D_VIRTUAL)
+      return false;
+    if (allows_foreign_objects_) return true;
+    return is_atomic_type(Hdf5Handle(H5Dget_type(dataset.get())), /*is_attribute=*/false) &&
            (H5Sget_simple_extent_ndims(Hdf5Handle(H5Dget_space(dataset.get())).get()) == 0 ||
             H5Aexists(dataset.get(), "DIMENSION_LIST") != 0 ||
             H5Aexists(dataset.get(), "CLASS") != 0 ||
@@ -82,14 +92,18 @@ class ObjectLister {
     const Hdf5Handle attribute(H5Aopen(owner, name.c_str(), H5P_DEFAULT));
     if (attribute.get() < 0) return kFailure;
     const Hdf5Handle type(H5Aget_type(attribute.get()));
-    if (!is_atomic_type(type, /*is_attribute=*/true))
-      return name == "DIMENSION_LIST" || name == "REFERENCE_LIST" ? kContinue : kUnsupported;
-    if (H5Sget_simple_extent_ndims(Hdf5Handle(H5Aget_space(attribute.get())).get()) > 1)
+    const bool is_atomic = is_atomic_type(type, /*is_attribute=*/true);
+    if (!is_atomic && (name == "DIMENSION_LIST" || name == "REFERENCE_LIST")) return kContinue;
+    if (!allows_foreign_objects_ &&
+        (!is_atomic ||
+         H5Sget_simple_extent_ndims(Hdf5Handle(H5Aget_space(attribute.get())).get()) > 1)) {
       return kUnsupported;
+    }
     objects_.insert(path_ + ":" + name);
     return kContinue;
   }
 
+  const bool allows_foreign_objects_;
   Hdf5Objects objects_;
   std::set<haddr_t> addresses_;
   std::string path_;  // Of the object whose attributes are visited.
@@ -98,9 +112,10 @@ class ObjectLister {
 
 }  // namespace
 
-Result<std::optional<Hdf5Objects>> list_netcdf_objects(const LaunchFile& file) {
+Result<std::optional<Hdf5Objects>> list_netcdf_objects(const LaunchFile& file,
+                                                       bool allows_foreign_objects) {
   const Hdf5Handle root(H5Fopen(file.path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  ObjectLister lister;
+  ObjectLister lister(allows_foreign_objects);
   const herr_t status = lister.visit_file(root.get());
   if (status < 0) {
     return make_error(ErrorCode::kModelFailure,

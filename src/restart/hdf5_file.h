@@ -31,7 +31,9 @@ using Hdf5Objects = std::set<std::string>;
 
 // Returns nothing unless NetCDF has written the file, its groups form a tree, it names no other
 // file, and each dataset and attribute has an atomic type and a shape of NetCDF. Fails with
-// kModelFailure if it is damaged.
-Result<std::optional<Hdf5Objects>> list_netcdf_objects(const LaunchFile& file);
+// kModelFailure if it is damaged. `allows_foreign_objects` leaves only the conditions on groups and
+// other files.
+Result<std::optional<Hdf5Objects>> list_netcdf_objects(const LaunchFile& file,
+                                                       bool allows_foreign_objects);
 
 }  // namespace parareal::restart

@@ -45,6 +45,9 @@ struct LaunchFile {
   // Of a restart file.
   ExpectedValues expected_values{};
   bool is_carried = false;  // An earlier launch has written it.
+
+  // As in release 0.5.0, HDF5 that NetCDF has not written gets a canonical copy too, if complete.
+  bool converts_hdf5 = false;
 };
 
 struct LaunchFiles {

@@ -171,7 +171,8 @@ Result<bool> needs_netcdf_library(const LaunchFile& file) {
   return *format != Format::kOther;
 }
 
-Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
+Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file,
+                                                     bool allows_foreign_objects) {
   std::unique_ptr<NetcdfFile> netcdf;
   const Result<Format> format = identify_format(file);
   RETURN_IF_ERROR(format);
@@ -179,7 +180,8 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
   RETURN_IF_ERROR(load_netcdf_library());
   const auto lock = lock_netcdf_library();
   if (*format == Format::kHdf5) {
-    const Result<std::optional<Hdf5Objects>> objects = list_netcdf_objects(file);
+    const Result<std::optional<Hdf5Objects>> objects =
+        list_netcdf_objects(file, allows_foreign_objects);
     RETURN_IF_ERROR(objects);
     if (!*objects) return netcdf;
   }
@@ -200,6 +202,12 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file) {
                       size_bytes, expected_size_bytes);
   }
   netcdf->add_group(id, "", {});
+  if (*format == Format::kClassic || !allows_foreign_objects) return netcdf;
+  int is_netcdf = 1;
+  // Version 4.9.0 computes _IsNetcdf4=0 for some of its own files.
+  if (nc_inq_attlen(id, NC_GLOBAL, "_NCProperties", nullptr) != NC_NOERR)
+    nc_get_att_int(id, NC_GLOBAL, "_IsNetcdf4", &is_netcdf);
+  if (is_netcdf == 0) netcdf.reset();
   return netcdf;
 }
 

@@ -72,8 +72,9 @@ class NetcdfFile {
  public:
   // Returns null for another format. That includes any file with a declared type, and HDF5 for
   // which list_netcdf_objects returns nothing. The library takes a backslash in the path for a
-  // slash.
-  static Result<std::unique_ptr<NetcdfFile>> open(const LaunchFile& file);
+  // slash. With `allows_foreign_objects`, the library judges whether HDF5 is NetCDF.
+  static Result<std::unique_ptr<NetcdfFile>> open(const LaunchFile& file,
+                                                  bool allows_foreign_objects = false);
   NetcdfFile(const NetcdfFile&) = delete;
   ~NetcdfFile();
 

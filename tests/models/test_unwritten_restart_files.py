@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.command_models import read_files
+from support.harness import Client
 from support.shell_models import run_chain, run_serial, write_job
 
 # Names its restart after the year, and opens the pattern's last match.
@@ -150,3 +151,20 @@ def test_slice_is_repeated_only_if_its_carried_files_have_new_names(
     run_chain(write_job(tmp_path, script, {}, 12, 6, state=[pattern]), [])
     certificates = json.loads((tmp_path / "run_0/run.json").read_text())["slices"]
     assert sum(entry["work"] for entry in certificates[1:]) == 2 * (5 + repeated_slice_count)
+
+
+def test_model_may_keep_its_preceding_restart_file_under_another_name(tmp_path: Path) -> None:
+    script = "total=0; [ $1 = 0 ] || { read total < restart.txt; mv restart.txt restart.old; }\n"
+    script += "echo $((total + $2 - $1)) > restart.txt"
+    job_path = write_job(tmp_path, script, {}, state=["restart.*"])
+    (tmp_path / "model/command.bundle.toml").write_text('programs = ["mv"]')
+    run_serial(job_path)
+    final_state = read_files(tmp_path / "result/slice_00003/state", "*")
+    assert final_state == {"restart.old": b"6\n", "restart.txt": b"8\n"}
+
+
+def test_serial_checks_a_slice_before_the_last(client: Client, tmp_path: Path) -> None:
+    script = LAST_MATCH_SCRIPT.replace("OFFSET", "0")
+    job_path = write_job(tmp_path, script, {}, 240, 20, state=["restart_*"])
+    arguments = ["serial", job_path, "--step", 126, "--restart", tmp_path / "restart"]
+    assert "restarting changes" in client.run(*arguments, exit_code=2).stderr

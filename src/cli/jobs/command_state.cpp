@@ -1,11 +1,14 @@
 #include "cli/jobs/command_state.h"
 
+#include <algorithm>
+
 #include "command/archive.h"
 #include "common/limits.h"
 #include "host/scratch_directory.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "result/command_result.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/model/state_description.h"
 
 namespace parareal::cli {
@@ -15,6 +18,23 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr size_t kMaxDescriptionSizeBytes = size_t{16} << 20;
+
+// A slice that was delivered before its run failed has the failure only in the run's description.
+std::string find_disproving_failure(const fs::path& directory, const json& description) {
+  const auto get_code = [](const json& document) {
+    const auto entry = document.find("bounds_disproved_by");
+    return entry != document.end() && entry->is_string() ? entry->get<std::string>() : "";
+  };
+  if (std::string code = get_code(description); !code.empty()) return code;
+  const Result<std::string> text =
+      read_file(directory / ".." / kRunDescriptionName, kMaxDescriptionSizeBytes);
+  const Result<json> run = text ? parse_json(*text) : text.error();
+  if (!run || !run->contains("slices")) return "";
+  const bool has_slice = std::ranges::any_of(run->at("slices"), [&](const json& slice) {
+    return slice.contains("sha256") && slice.at("sha256") == description.at("sha256");
+  });
+  return has_slice ? get_code(*run) : "";
+}
 
 Result<Continuation> read_slice_directory(const ContinuationSource& source) {
   const Result<std::string> text =
@@ -36,6 +56,13 @@ Result<Continuation> read_slice_directory(const ContinuationSource& source) {
   }
   reader.get_object("job");  // Checks its type.
   RETURN_IF_ERROR(reader.get_result());
+  if (const std::string code = find_disproving_failure(source.path, *description);
+      disproves_bound(code, /*error_bound=*/0) && !source.starts_new_chain) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the failure {} disproves the bound of this slice; to take it as the exact "
+                      "initial state of a new chain, set new_chain = true in continue_from",
+                      code);
+  }
   json document = description->value("job", json::object());
   document.update({{"steps", start.step_index}, {"slices", 1}});
   Result<pb::Job> job = parse_job(document);

@@ -103,8 +103,10 @@ Result<void> CommandOutput::open_destinations() {
 Result<void> CommandOutput::write_slice(const SelectedSlice& slice,
                                         const pb::Certificate& certificate, const BlobFile* state,
                                         const BlobFile* outputs) {
-  const json description =
-      format_slice_description(*slices_[slice.source_index].job, slice.end_step_index, certificate);
+  const CommandSlice& source = slices_[slice.source_index];
+  json description = format_slice_description(*source.job, slice.end_step_index, certificate);
+  if (!source.disproving_failure_code.empty())
+    description["bounds_disproved_by"] = source.disproving_failure_code;
   for (const SliceDirectories* directories : {raw_directories_.get(), output_directories_.get()}) {
     if (directories == nullptr) continue;
     RETURN_IF_ERROR(directories->write_slice(get_directory_name(slice), description,

@@ -14,6 +14,7 @@ struct CommandSlice {
   const pb::Job* job;
   int slice_index;
   bool has_state = true;  // False if thinning has released it.
+  std::string disproving_failure_code{};
 };
 
 // What the options select of one CommandSlice.

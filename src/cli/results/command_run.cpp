@@ -39,8 +39,13 @@ Result<SolvedSlice> repeat_slice(const SavedResult& result, const CommandSolver&
   RETURN_IF_ERROR(slice);
   const pb::Certificate& saved = result.get_slices()[slice_index].certificate;
   const bool has_saved_state = slice->certificate.output().digest() == saved.output().digest();
-  if (has_saved_state && slice->certificate.diagnostics().digest() == saved.diagnostics().digest())
+  // Release 0.5.0 may have saved an HDF5 output without some of its datasets.
+  const bool needs_only_state =
+      history.is_saved && problem.model().version() == kFirstCommandModelVersion;
+  if (has_saved_state && (needs_only_state || slice->certificate.diagnostics().digest() ==
+                                                  saved.diagnostics().digest())) {
     return slice;
+  }
   return make_error(ErrorCode::kDataLoss,
                     "slice_index={}: the saved {} files differ from those of a launch on this host",
                     slice_index, has_saved_state ? "output" : "state");
@@ -71,16 +76,22 @@ Result<SolvedSlice> regenerate_slice(const SavedResult& result, int slice_index,
 
 Result<void> write_selected_slice(const SavedResult& result, int slice_index,
                                   const SelectedSlice& selected, CommandOutput& output) {
-  if (selected.end_step_index != get_end_step_index(result.get_job().get_problem(), slice_index) ||
-      (selected.needs_state && !result.has_output(slice_index))) {
+  Result<TemporaryBlob> state = TemporaryBlob();
+  const bool is_whole =
+      selected.end_step_index == get_end_step_index(result.get_job().get_problem(), slice_index);
+  if (!is_whole || (selected.needs_state && !result.has_output(slice_index))) {
     const Result<SolvedSlice> slice =
         regenerate_slice(result, slice_index, selected.end_step_index);
     RETURN_IF_ERROR(slice);
-    return output.write_slice(selected, slice->certificate, slice->state.get(),
-                              slice->outputs ? &*slice->outputs : nullptr);
+    const pb::Certificate& saved = result.get_slices()[slice_index].certificate;
+    if (!is_whole || slice->certificate.diagnostics().digest() == saved.diagnostics().digest()) {
+      return output.write_slice(selected, slice->certificate, slice->state.get(),
+                                slice->outputs ? &*slice->outputs : nullptr);
+    }
+    state = slice->state;
+  } else if (selected.needs_state) {
+    state = download_state(result, slice_index);
   }
-  const Result<TemporaryBlob> state =
-      selected.needs_state ? download_state(result, slice_index) : TemporaryBlob();
   RETURN_IF_ERROR(state);
   const Result<TemporaryBlob> outputs =
       selected.needs_outputs ? download_outputs(result, slice_index) : TemporaryBlob();
@@ -110,7 +121,8 @@ Result<json> fetch_command_result(std::span<const SavedResult> results,
   json earlier_runs = json::array();
   for (const SavedResult& result : results) {
     for (int index = 0; index < std::ssize(result.get_slices()); ++index) {
-      slices.push_back({&result.get_job().job, index, result.has_output(index)});
+      slices.push_back({&result.get_job().job, index, result.has_output(index),
+                        std::string(result.get_disproving_failure())});
       slice_results.push_back(&result);
     }
     earlier_runs.push_back(format_run_description(
@@ -164,6 +176,7 @@ Result<json> verify_command_result(const SavedResult& result, const Verification
   const TemporaryBlob initial_state = *state;
   SliceHistory history{.initial_state = initial_state.get()};
   for (int index = 0; index < slice_count; ++index) {
+    history.is_last_slice = index + 1 == slice_count;
     const Result<SolvedSlice> slice = repeat_slice(result, *solver, index, **state, history);
     RETURN_IF_ERROR(slice);
     history.checked_scope = slice->checked_scope;

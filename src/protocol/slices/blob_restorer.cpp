@@ -212,6 +212,7 @@ class BlobRestorer::Attempt {
     ScheduledTask task;
     task.run = run_;
     task.task = make_fine_task(slice_index, start_state);
+    if (has_command_model(run_->get_problem())) task.task.set_restart_evidence(kSavedSliceEvidence);
     task.is_stealable = false;
     task.is_repair = is_repair();
     task.handler = [this, slice_index, last_slice_index](const TaskOutcome& outcome) {

@@ -5,6 +5,9 @@
 
 namespace parareal {
 
+// Begins the failure of a task that has found the states of earlier slices wrong.
+inline constexpr std::string_view kWrongStatesPrefix = "the saved states are incomplete: ";
+
 // Whether a slice with the total bound `error_bound` may be further from the serial solve.
 // `failure_code` may be empty.
 bool disproves_bound(std::string_view failure_code, double error_bound);

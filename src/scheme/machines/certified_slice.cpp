@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "scheme/certificate/certificate.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/machines/bound_probes.h"
 #include "scheme/problem/task.h"
 
@@ -155,7 +156,8 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
   CHECK(iterate_->get_start_state().digest() == message.blobs(0).digest(),
         "slice_index={}: the schedule replaced the frontier's iterate", slice_index_);
   if (iterate_->get_output() != nullptr) return accept_iterate(message, 0, context);
-  fail_slice("model_failure",
+  fail_slice(iterate_->get_failure().starts_with(kWrongStatesPrefix) ? "split_changes_result"
+                                                                     : "model_failure",
              fmt::format("slice_index={}: the fine solve of an accepted state failed: {}",
                          slice_index_, iterate_->get_failure()));
   return false;

@@ -9,6 +9,9 @@
 
 namespace parareal {
 
+// As Task.restart_evidence: the slice is saved, so its digests check it, and no split check does.
+inline constexpr const char* kSavedSliceEvidence = "saved";
+
 // The task that maps a certificate's start state to its output.
 pb::Task make_fine_task(int slice_index, const pb::Blob& start_state);
 // Returns that of the fine solve which follows `task`.
