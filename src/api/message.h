@@ -57,9 +57,9 @@ template <typename Value, typename Continuation>
 Callback<Value> forward_lookup_errors(const Request& request, const Responder& respond,
                                       Continuation continuation) {
   return forward_errors<Value>(respond, [check_client = request.check_client, respond,
-                                         continuation = std::move(continuation)](Value value) {
+                                         continuation = std::move(continuation)](auto&& value) {
     if (const Result<void> checked = check_client(); !checked) return respond(checked.error());
-    continuation(std::move(value));
+    continuation(std::forward<decltype(value)>(value));
   });
 }
 

@@ -47,8 +47,8 @@ std::optional<pb::EnsembleMember> find_new_membership(const pb::Register& value,
 }
 
 bool update_membership(pb::Register& value, const pb::ClientRequest::Submit& submission) {
-  std::optional<pb::EnsembleMember> member = find_new_membership(value, submission);
-  if (member) *value.mutable_definition()->mutable_ensemble() = *std::move(member);
+  const std::optional<pb::EnsembleMember> member = find_new_membership(value, submission);
+  if (member) *value.mutable_definition()->mutable_ensemble() = *member;
   return member.has_value();
 }
 
