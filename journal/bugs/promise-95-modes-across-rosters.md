@@ -1,6 +1,6 @@
 # promise-95: an earlier drain undoes a resume after joins during a partition
 
-**Open.** Found by simulator seed 88100936 at 1caf810e, one of 1,000 new seeds.
+Found by simulator seed 88100936 at 1caf810e, one of 1,000 new seeds.
 
 ## What happens
 
@@ -14,17 +14,18 @@
 `ModeRound::check_answers` needs a majority of the caller's own roster. It ignores a voter with a later roster, which suffices only if the two majorities intersect.
 They need not when the rosters differ by two or more nodes. The creation of a run avoids this with a majority under every roster since the settled one.
 
-## The fix to try
+## Fix
 
-Require the answers to be a majority of the settled roster too. That refuses changes while the nodes of an unsettled roster are down, so the sequences of removals need testing.
+Every round, including those of a removal's fence ([loss-100](loss-100-minority-removes-node-after-joins.md)), also needs a majority of the settled roster. Three further rules close what that leaves:
 
-## Removals
+| Rule | Without it |
+|---|---|
+| Half of the settled roster suffice if the changed nodes are in the other half. Any two such halves intersect. | A new cluster whose second node has died could not remove it. |
+| The silent nodes must be unable to settle a roster. | Two small domains settle a later roster without the majority that is in the third, and both sides decide. |
+| A voter with another roster sends it, and counts only if it adds no change. | A voter with one join would count for a caller with two other ones. |
 
-The fence uses the same round, and a higher version lifts it. But each removal request first needs the settled roster's quorum, and a silent node's also needs a majority of each
-record. In 36 scripted partitions of 5 to 18 nodes, the enlarged minority removed a node only if no run existed and the other side could create none.
-`MinorityThatNewNodesHaveJoinedRemovesNoNodeWhileTheOthersHaveARun` keeps twelve of them.
+**Rejected.** The quorum of a creation, which covers every run's group: eight dead nodes would prevent every drain in a cluster of any size.
 
-The partition and the joins could still fall between that first round and the fence of one request. That was not scripted. By reading, a caller that learns of the resume
-cancels its removal, and one that does not retires disks that may have taken new copies, as if those disks were lost.
+**Cost.** Drains and resumes are refused while most of the settled roster is down, or so many domains that no run is available.
 
-**Test.** `MinorityThatNewNodesHaveJoinedUndoesNoLaterChange`, which is expected to fail.
+**Tests.** `ModeOrderTest.MinorityThatNewNodesHaveJoinedUndoesNoLaterChange` and `MajorityInOneOfThreeDomainsUndoesNoChangeOfALaterRoster`.

@@ -20,6 +20,7 @@ class ModeChanger {
     ResponseHandler handler;
   };
 
+  void start_removal(const pb::ClientRequest::SetNodeMode& request, ResponseHandler handler);
   void start_first_change();
   void write_first_change(const Result<uint64_t>& version);
   void end_first_change(pb::ClientResponse response);

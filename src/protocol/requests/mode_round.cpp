@@ -21,10 +21,48 @@ pb::Envelope make_mode_exchange(const Membership& membership, const NodeNames& n
   pb::Envelope message;
   pb::ModeExchange& exchange = *message.mutable_mode_exchange();
   exchange.set_roster_change_count(membership.count_roster_changes());
+  exchange.set_roster_hash(membership.get_roster_hash());
   for (const std::string& name : names) {
     if (const pb::Member* member = membership.find(name)) *exchange.add_members() = *member;
   }
   return message;
+}
+
+// Two rosters that have both grown from the settled one can have disjoint majorities, so the
+// answers must also intersect, in the settled roster:
+// - those of every other round for one of `names`. Half suffice if they lack that node.
+// - the nodes that can settle a later roster, which may be few if the failure domains are uneven.
+bool has_settled_quorum(const NodeContext& context, const NodeNames& names,
+                        const std::vector<pb::NodeReference>& answering_nodes) {
+  const Membership& membership = context.membership;
+  std::set<uint64_t> answering_disk_ids;
+  for (const pb::NodeReference& node : answering_nodes) answering_disk_ids.insert(node.disk_id());
+  const auto is_removed = [&](const std::string& name) {
+    const pb::Member* member = membership.find(name);
+    return member && member->mode() == pb::NODE_MODE_REMOVED;
+  };
+  int margin = 0;
+  NodeNames silent_names;
+  std::vector<Quorum::Voter> voters;
+  for (const pb::SettledRoster::Entry& entry : context.settled_roster.get_value().entries()) {
+    const std::string& name = entry.node().name();
+    if (is_removed(name)) continue;
+    // A new disk may lack a change that its predecessor has confirmed.
+    const bool has_answered = answering_disk_ids.contains(entry.node().disk_id());
+    const bool is_silent = !has_answered && !membership.is_retired(entry.node());
+    margin += has_answered ? 1 : -1;
+    if (is_silent) silent_names.insert(name);
+    voters.push_back({.node = entry.node(),
+                      .failure_domain = entry.failure_domain(),
+                      .has_answered = is_silent,
+                      .is_caught_up = true});
+  }
+  if (silent_names.empty()) return true;
+  const bool wins_tie = std::ranges::all_of(names, [&](const std::string& name) {
+    return silent_names.contains(name) || is_removed(name);
+  });
+  return margin >= (wins_tie ? 0 : 1) &&
+         !context.settled_roster.make_quorum(std::move(voters)).is_met();
 }
 
 class ModeRound : public std::enable_shared_from_this<ModeRound> {
@@ -32,6 +70,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   ModeRound(NodeContext& context, const NodeNames& names, ResultHandler<ModeAnswers> handler,
             ModeExchangeOptions options)
       : context_(context),
+        names_(names),
         message_(make_mode_exchange(context.membership, names)),
         handler_(std::move(handler)),
         options_(std::move(options)) {
@@ -64,7 +103,13 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
           ErrorCode::kUnavailable, "only {} of {} nodes answered node {}; expected a majority. {}",
           answers_.nodes.size(), voter_count_, context_.runtime.get_name(), kRecoveryAdvice);
     }
-    return options_.check_answers ? options_.check_answers(answers_) : Result<void>();
+    if (options_.check_answers) RETURN_IF_ERROR(options_.check_answers(answers_));
+    if (has_settled_quorum(context_, names_, answers_.nodes)) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the {} of {} nodes that answered node {} are too few of the earlier members "
+                      "or of the failure domains, so the others could decide without them. {}",
+                      answers_.nodes.size(), voter_count_, context_.runtime.get_name(),
+                      kRecoveryAdvice);
   }
 
   void handle_reply(const std::string& name, const pb::Envelope* reply) {
@@ -80,7 +125,10 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
       }
       std::ranges::copy(exchange.unpublished_runs(), std::back_inserter(answers_.unpublished_runs));
       // A majority of an outdated roster need not be one of the present roster.
-      if (exchange.roster_change_count() <= message_.mode_exchange().roster_change_count()) {
+      const pb::ModeExchange& call = message_.mode_exchange();
+      if (exchange.roster_change_count() <= call.roster_change_count() &&
+          (exchange.roster_hash() == call.roster_hash() ||
+           context_.membership.count_roster_changes() == call.roster_change_count())) {
         answers_.nodes.push_back(reply->sender());
       }
     }
@@ -88,6 +136,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   }
 
   NodeContext& context_;
+  const NodeNames names_;
   pb::Envelope message_;
   ResultHandler<ModeAnswers> handler_;
   const ModeExchangeOptions options_;
@@ -106,8 +155,11 @@ void answer_mode_exchange(NodeContext& context, const RecordService& records,
     names.insert(member.name());
     context.membership.merge(member, /*is_rumor=*/true);
   }
-  for (const pb::Member* member : context.membership.get_roster()) {
-    if (member->mode() == pb::NODE_MODE_DRAINING) names.insert(member->name());
+  // A roster with fewer changes than the caller's may still have one that the caller lacks.
+  const bool has_other_roster =
+      call.mode_exchange().roster_hash() != context.membership.get_roster_hash();
+  for (const auto& [name, member] : context.membership.get_table().get_entries()) {
+    if (has_other_roster || member.mode() == pb::NODE_MODE_DRAINING) names.insert(name);
   }
   pb::Envelope reply = make_mode_exchange(context.membership, names);
   if (const auto& hashes = call.mode_exchange().run_bucket_hashes(); !hashes.empty()) {
@@ -126,8 +178,8 @@ void answer_mode_exchange(NodeContext& context, const RecordService& records,
 uint64_t find_highest_version(const Membership& membership, const NodeNames& names) {
   uint64_t version = 0;
   for (const std::string& name : names) {
-    const pb::Member& member = *membership.find(name);
-    version = std::max({version, member.mode_version(), member.promised_mode_version()});
+    if (const pb::Member* member = membership.find(name))
+      version = std::max({version, member->mode_version(), member->promised_mode_version()});
   }
   return version;
 }
@@ -144,13 +196,19 @@ void attempt_reservation(NodeContext& context, const NodeNames& names, int attem
   const uint64_t version =
       counter << kVersionRandomBitCount | context.runtime.pick_index(1 << kVersionRandomBitCount);
   for (const std::string& name : names) {
+    if (!membership.find(name)) continue;
     pb::Member member = *membership.find(name);
     member.set_promised_mode_version(version);
     membership.merge(member, /*is_rumor=*/true);
   }
   exchange_modes(context, names, [=, &context](const Result<ModeAnswers>& answers) {
     if (!answers) return handler(answers.error());
-    if (find_highest_version(context.membership, names) == version) return handler(version);
+    // A compute node's entry may have been replaced by that of a new process, without the promise.
+    const bool is_promised = std::ranges::all_of(names, [&](const std::string& name) {
+      return !context.membership.find(name) ||
+             find_highest_version(context.membership, {name}) == version;
+    });
+    if (is_promised) return handler(version);
     if (attempt_count == kReservationAttemptCount) return handler(make_preemption_error());
     attempt_reservation(context, names, attempt_count + 1, handler);
   });

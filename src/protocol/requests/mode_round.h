@@ -6,6 +6,8 @@
 //   was promised before its reservation began. A delayed write therefore supersedes no later one.
 // - A write is acknowledged only if a majority has stored it before promising a higher version.
 //   Every reservation of a higher version therefore sees it, or a later write.
+// - A majority is one of both the caller's roster and the settled one, so any two intersect even if
+//   nodes join during a partition.
 #pragma once
 
 #include <functional>
@@ -35,7 +37,8 @@ struct ModeExchangeOptions {
 
 void serve_mode_exchanges(NodeContext& context, const RecordService& records);
 
-// In the functions below, all `names` are members, and `handler` runs once.
+// In the functions below, `handler` runs once. A compute node among `names` may be forgotten at any
+// time, but must be a member at the call of write_modes.
 
 // Merges the entries of `names` with those of a majority, in both directions, and learns of every
 // drain that this majority has stored.

@@ -8,8 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// tests/known_issues/test_compute_node_modes.py runs this test, and expects it to fail.
-TEST(ComputeNodeModeTest, DISABLED_DelayedDrainDoesNotUndoALaterResume) {
+TEST(ComputeNodeModeTest, DelayedDrainDoesNotUndoALaterResume) {
   Scenario scenario;
   SimulatedCluster& cluster = scenario.get_cluster();
   const std::string name = cluster.add_node({.role = pb::NODE_ROLE_COMPUTE}).get_name();
@@ -21,7 +20,9 @@ TEST(ComputeNodeModeTest, DISABLED_DelayedDrainDoesNotUndoALaterResume) {
   const pb::ClientRequest drain = make_request(pb::NODE_MODE_DRAINING);
   const pb::ClientRequest resume = make_request(pb::NODE_MODE_ACTIVE);
   // n0 reads the drain before it has learned of the resume.
-  cluster.get_network().set_filter([](const NetworkMessage&) { return false; });
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return message.source_index != 0 && message.destination_index != 0;
+  });
   ASSERT_EQ(cluster.execute_request(scenario.get_node(1), resume).error_message(), "");
   cluster.execute_request(scenario.get_node(0), drain);
   cluster.get_network().set_filter({});
