@@ -12,4 +12,4 @@
 
 **Cost.** A node with a read-only file system no longer serves its blobs.
 
-**Tests.** `test_node_counts_as_dead_while_its_metadata_cannot_be_written`, `MetadataCommitterTest`.
+**Tests.** `test_node_counts_as_dead_while_its_metadata_cannot_be_written`, `MetadataCommitterTest`, with `FailedReadIsAnIoErrorUntilItsRepetitionSucceeds` for the reads.

@@ -9,11 +9,12 @@
 | A table of 500,000 amplitudes blocked the node for minutes | `JsonReader` searched a vector for each key | It reads any table in linear time |
 | 300 concurrent reads of a log aborted the node | Only request bodies counted against a limit | Reads of long logs, and all unsent responses, have a `BufferReservation`. A large body is no longer copied |
 
-**Remains.** A register of 8 to 16 MiB that release 0.5.0 stored still cannot change. The acceptors adopt the `base` of a vote request, so it
-cannot simply omit the definition. A change that enlarges a register is not limited.
+**Stored registers.** Release 0.5.0 stored registers of up to 16 MiB, and a change can enlarge one. An oversized second phase therefore omits the definition of its base, and only
+a holder that has that base votes. An oversized reply to a lagging holder has only the decided register, and counts for nothing until the call is repeated.
+Omitting the value's definition instead would not have served the changes of a definition.
 
 **Rejected.** One page per log response: existing clients would take it for the whole log.
 
 **Cost.** Beyond 16 concurrent reads of long logs, or 256 MiB of unsent responses, a node answers reads with 503.
 
-**Test.** `tests/api/test_request_limits.py` and `src/protocol/requests/record_creation_test.cpp`.
+**Test.** `tests/api/test_request_limits.py` and `src/protocol/requests/record_creation_test.cpp`; `DataSetTest.RegisterOfOverHalfAMessageChangesAndReachesALaggingHolder`.

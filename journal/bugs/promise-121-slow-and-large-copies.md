@@ -13,3 +13,6 @@ a solver's progress reply counted as a refusal.
 **Unchanged.** An import still gets an error after 10 s, since its client repeats the request while the blob is present.
 
 **Tests.** `DataSetTest.PartsAreRepairedOverALinkOnWhichEachTransferOutlastsACall`, `CopyQueueTest`.
+
+**Small states.** The repair of a state of up to 32 MiB still timed out on a slow link, and went on to further nodes, which each received it. After its first timeout, it now accepts progress replies too.
+Accepting them from the start was rejected, since that queues every repair behind eight transfers. `RepairTest.SmallStateIsSentOnceOverALinkOnWhichItOutlastsManyCalls` shows it.

@@ -33,3 +33,9 @@ holder. The same readings arise from clocks that are ahead, so removing the dela
 
 A holder that was paused for 12 s at a run's end delayed the expiry by 12 s while another of the three was down
 (`tests/known_issues/test_paused_holder_expiry.py`).
+
+## Downtime
+
+Ages have since been counted in uptime, so the time in which all holders are stopped, and that before an upgrade or a recovery, is missing. After a start, only the wall clocks know that time, and
+a cluster that has been down for a month equals one whose clocks are a month ahead. A late expiry is safer than a loss, so this stays open.
+`test_retention_includes_the_downtime_of_the_cluster` is expected to fail.

@@ -11,3 +11,6 @@
 **What remains.** The command does not extend its timeout while the repair progresses, so it fails although the same command succeeds later.
 
 **Tests.** `RemovalTest.LastNodeWithASavedBlobIsRemovedOnlyOnceThatIsCopied` checks the advice. The remainder needs thousands of runs, and has no test.
+
+**A further attempt.** The removal now counts the runs that have passed its own check, and a transfer in progress ([promise-401](promise-401-slow-copy-counts-as-no-progress.md)).
+In the simulator, five nodes with 3,000 runs restarted together, and a removal then ended within 16 s, without a stall.

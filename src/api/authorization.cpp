@@ -96,6 +96,7 @@ void authorize_import(Backend& backend, const Principal& principal, const std::s
   lookup.mutable_data_set()->mutable_get();
   backend.send_request(lookup, [=](const pb::ClientResponse& answer) {
     const auto code = static_cast<ErrorCode>(answer.error_code());
+    if (answer.run().is_unavailable()) return callback(answer.data_set_generation());
     if (answer.error_code() != 0 && code != ErrorCode::kNotFound)
       return callback(Error{code, answer.error_message()});
     if (answer.has_run()) {

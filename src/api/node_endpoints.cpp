@@ -8,6 +8,7 @@
 #include "api/status_json.h"
 #include "common/version.h"
 #include "job/json_reader.h"
+#include "protocol/requests/mode_outcome.h"
 
 namespace parareal::api {
 namespace {
@@ -43,12 +44,15 @@ std::optional<DrainObstacle> find_drain_obstacle(const pb::ClusterStatus& cluste
   }
   if (member.role() == pb::NODE_ROLE_COMPUTE) return std::nullopt;
   if (const int64_t count = count_references(list); count > 0) {
+    const bool has_advancing_copy = std::ranges::any_of(list.runs(), [](const pb::RunStatus& run) {
+      return run.node_reference_count() > 0 && run.has_advancing_copy();
+    });
     return DrainObstacle{
         "referenced",
         fmt::format("it holds {} copies or records; they move to active nodes "
                     "that have disk space, in two failure domains. A record stays "
-                    "until its other holders store the run's inputs in two failure domains",
-                    count)};
+                    "until its other holders store the run's inputs in two failure domains{}",
+                    count, has_advancing_copy ? kAdvancingCopySuffix : "")};
   }
   if (std::ranges::any_of(list.runs(), &pb::RunStatus::is_unavailable)) {
     return DrainObstacle{"run_unavailable", "the record of a run cannot be read"};

@@ -133,8 +133,7 @@ Result<void> Plan::add_job(pb::Job job) {
 void Plan::count_blob_copies(pb::Job job) {
   if (!check_own_parts(job, job.input_parts_size())) {  // They need a new data set.
     for (const pb::ModelInput& part : std::exchange(*job.mutable_input_parts(), {}))
-      blob_copy_counts_.try_emplace({part.blob().digest(), part.blob().size_bytes()},
-                                    kDefaultPartCopyCount);
+      blob_copy_counts_.try_emplace({part.blob().digest(), part.blob().size_bytes()}, 0);
   }
   for (const JobBlob& entry : list_job_blobs(job))
     blob_copy_counts_[{entry.blob.digest(), entry.blob.size_bytes()}] += kMaxRecordHolderCount;
@@ -144,7 +143,9 @@ void Plan::count_blob_copies(pb::Job job) {
 int64_t Plan::estimate_blob_bytes(int node_count) const {
   int64_t size_bytes = 0;
   for (const auto& [blob, copy_count] : blob_copy_counts_)
-    size_bytes += blob.second * std::min(node_count, copy_count);
+    size_bytes +=
+        blob.second *
+        std::min(node_count, copy_count > 0 ? copy_count : get_default_part_copy_count(node_count));
   return size_bytes;
 }
 

@@ -55,7 +55,8 @@ class Plan : public std::enable_shared_from_this<Plan> {
   uint64_t size_bytes_ = 0;  // An estimate of this plan's memory at its response.
   BufferReservation reservation_;
   SampleSelection sample_selection_;
-  std::map<std::pair<Digest, int64_t>, int> blob_copy_counts_;  // By digest and size.
+  // By digest and size. 0 stands for the default of a data set.
+  std::map<std::pair<Digest, int64_t>, int> blob_copy_counts_;
   int64_t state_storage_bytes_ = 0;
   // These have one element per job.
   std::vector<ForecastInput> inputs_;

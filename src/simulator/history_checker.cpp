@@ -344,6 +344,14 @@ bool HistoryChecker::has_predecessor_cause(const pb::RunStatus& status,
          (code == "predecessor_failed" && state == pb::RUN_STATE_FAILED);
 }
 
+bool HistoryChecker::may_lack_first_holders(const RunHistory& run) {
+  return std::ranges::any_of(run.first_holder_names, [&](const std::set<std::string>& names) {
+    const int64_t removed_count = std::ranges::count_if(
+        names, [&](const std::string& name) { return run.earlier_removed_names.contains(name); });
+    return 2 * removed_count > std::ssize(names);
+  });
+}
+
 void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory& run) {
   const int slice_count = run.reference->get_problem().slice_count();
   loop_.require(status.state() != pb::RUN_STATE_COMPLETE || status.accepted_count() == slice_count,
@@ -355,7 +363,7 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
   loop_.require(run.reference->has_failure() || may_be_lost(status.run_id()) ||
-                    (run.may_lack_first_holders && status.failure().code() == "record_lost") ||
+                    (may_lack_first_holders(run) && status.failure().code() == "record_lost") ||
                     run.has_split_mismatch || has_predecessor_cause(status, run) ||
                     (run.worker_death_count >= kMinFatalWorkerDeathCount &&
                      run.worker_death_node_indexes.size() > 1),
@@ -438,10 +446,18 @@ void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredP
                 ShortDigest{pin.digest()}, pin.run_id(), failure_domains.size());
 }
 
+void HistoryChecker::record_creation(const pb::RunSummary& summary) {
+  const auto run = runs_.find(summary.run_id());
+  if (run == runs_.end()) return;
+  std::set<std::string> names;
+  for (const pb::NodeReference& holder : summary.holders()) names.insert(holder.name());
+  run->second.first_holder_names.insert(std::move(names));
+}
+
 void HistoryChecker::check_removal(const pb::Member& member) {
   if (!removed_names_.insert(member.name()).second || !member.is_fenced()) return;
   for (auto& [run_id, run] : runs_) {
-    run.may_lack_first_holders |= !run.knowledge.is_known && removed_names_.size() > 1;
+    if (!run.knowledge.is_known) run.earlier_removed_names.insert(member.name());
   }
   for (const auto& [digest, slice] : saved_outputs_) {
     const auto& [run_id, slice_index] = slice;

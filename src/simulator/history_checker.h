@@ -51,8 +51,8 @@ class HistoryChecker {
     bool is_retry = false;                 // A client may abandon the request that creates it.
     ControlHistory controls;
     int reused_slice_count = 0;
-    // Several nodes were removed before its acknowledgement, perhaps most of its first holders.
-    bool may_lack_first_holders = false;
+    std::set<std::set<std::string>> first_holder_names;  // Of each creation that a node accepted.
+    std::set<std::string> earlier_removed_names;         // At the run's acknowledgement.
     bool has_split_mismatch = false;
     int worker_death_count = 0;
     std::set<int> worker_death_node_indexes;
@@ -85,6 +85,8 @@ class HistoryChecker {
 
   // A node has stored this entry of a removed node. It has a fence, unless a test injected it.
   void check_removal(const pb::Member& member);
+  // A node has stored this as its accepted value of a version 1.
+  void record_creation(const pb::RunSummary& summary);
 
   const std::map<std::string, RunHistory>& get_runs() const { return runs_; }
   // Whether the job lets its run release the blob eventually.
@@ -114,6 +116,7 @@ class HistoryChecker {
   void check_status(const pb::RunStatus& status, const KnowledgeSnapshot& snapshot);
   bool check_identity(const pb::RunStatus& status, RunHistory& run);
   bool has_predecessor_cause(const pb::RunStatus& status, const RunHistory& run) const;
+  static bool may_lack_first_holders(const RunHistory& run);
   void check_outcome(const pb::RunStatus& status, const RunHistory& run);
   void check_progress(const pb::RunStatus& status, const RunKnowledge& earlier, RunHistory& run);
   void check_slices(const pb::RunStatus& status, int first_slice_index);

@@ -1,5 +1,6 @@
 // The blob and metadata operations of a SimulatedNode.
 #include "protocol/blobs/blob_table.h"
+#include "protocol/record/record_state.h"
 #include "simulator/simulated_node.h"
 
 namespace parareal::simulator {
@@ -25,8 +26,16 @@ void SimulatedNode::write_metadata(uint64_t batch_id, std::vector<MetadataWrite>
                            member.mode() == pb::NODE_MODE_REMOVED) {
       context_.checker.check_removal(member);
     }
-    loop_.require(!write.value || write.value->size() <= kMaxMessageSizeBytes,
-                  "environment: metadata value exceeds {} bytes", kMaxMessageSizeBytes);
+    if (pb::StoredRecord record; write.value && write.key.starts_with(kRecordKeyPrefix) &&
+                                 record.ParseFromString(*write.value) &&
+                                 record.acceptor().accepted_value().summary().version() == 1) {
+      context_.checker.record_creation(record.acceptor().accepted_value().summary());
+    }
+    // A record has a decided and an accepted register.
+    const size_t max_size_bytes =
+        kMaxMessageSizeBytes * (write.key.starts_with(kRecordKeyPrefix) ? 2 : 1);
+    loop_.require(!write.value || write.value->size() <= max_size_bytes,
+                  "environment: metadata value exceeds {} bytes", max_size_bytes);
   }
   loop_.log("{} writes metadata batch {} with {} keys", get_name(), batch_id, writes.size());
   disk_.queue_metadata(std::move(writes));

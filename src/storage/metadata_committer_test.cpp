@@ -145,5 +145,22 @@ TEST_F(MetadataCommitterTest, ReserveLetsABatchCommitWhenOnlyFsyncReportsAFullDi
   expect_commit_from_reserve({.sync_error_number = ENOSPC}, &DiskFaults::should_fail_sync);
 }
 
+TEST_F(MetadataCommitterTest, FailedReadIsAnIoErrorUntilItsRepetitionSucceeds) {
+  // The value exceeds the page cache.
+  committer_->submit_batch(1, {{"record/large", generate_content(2 << 20, 1)}});
+  ASSERT_TRUE(wait_for_batches(1));
+  Recorder<bool> read_outcomes;
+  {
+    const ScopedDiskFaults faults({.should_fail_read = [](int) { return true; }});
+    committer_->submit_read({"record/"}, [&](const Result<MetadataValues>& rows) {
+      read_outcomes.add_value(static_cast<bool>(rows));
+    });
+    ASSERT_TRUE(wait_until([&] { return read_outcomes.get_count() == 1; }));
+    EXPECT_THAT(read_outcomes.get_values(), ElementsAre(false));
+    EXPECT_TRUE(committer_->has_io_error());
+  }
+  EXPECT_TRUE(wait_until([&] { return !committer_->has_io_error(); }));
+}
+
 }  // namespace
 }  // namespace parareal

@@ -41,11 +41,11 @@ def assert_promise(is_kept, observation):
         raise BrokenPromiseError(observation)
 
 
-def run_disabled_simulator_test(test_filter, failure_message=""):
+def run_disabled_simulator_test(test_filter, failure_message="", program="simulator_test"):
     """The promise that one C++ test passes. Failures without `failure_message` are errors."""
     options = ["--gtest_also_run_disabled_tests", f"--gtest_filter={test_filter}"]
     process = subprocess.run(
-        [BUILD_DIRECTORY / "test_bin/simulator_test", *options],
+        [BUILD_DIRECTORY / "test_bin" / program, *options],
         capture_output=True,
         text=True,
         timeout=120,

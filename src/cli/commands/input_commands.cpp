@@ -20,8 +20,11 @@ struct ImportCommand {
   void add_options(Command& command) {
     command.add_required("JOB", job_path, "Job file, of which only the [model] table is needed")
         .add_optional_text("--name", name, "Name of the data set; default: the job's name")
-        .add_number("--copies", copy_count, kMinPartCopyCount, kMaxPartCopyCount,
-                    fmt::format("Copies of each part; default: {}", kDefaultPartCopyCount));
+        .add_number(
+            "--copies", copy_count, kMinPartCopyCount, kMaxPartCopyCount,
+            fmt::format("Copies of each part; default: half of the storage nodes, from {} to {}",
+                        kMinDefaultPartCopyCount,
+                        get_default_part_copy_count(kMaxRecordHolderCount)));
     connection.add_options(command, kLongRetryTimeoutS);
   }
 

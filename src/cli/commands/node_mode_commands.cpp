@@ -18,11 +18,12 @@ constexpr auto kPollInterval = 1s;
 
 class CopyProgress {
  public:
-  // Returns the seconds since `remaining_count` last changed.
-  double record_remaining_count(int64_t remaining_count) {
+  // Returns the seconds since `remaining_count` last changed, or a slow copy advanced.
+  double record_remaining_count(int64_t remaining_count, bool has_advancing_copy) {
     highest_count_ = std::max(highest_count_, remaining_count);
     bars_.update("copies moved and hashed", highest_count_ - remaining_count, highest_count_);
-    if (std::exchange(previous_count_, remaining_count) != remaining_count) time_since_change_ = {};
+    if (std::exchange(previous_count_, remaining_count) != remaining_count || has_advancing_copy)
+      time_since_change_ = {};
     return time_since_change_.get_elapsed_s();
   }
 
@@ -59,11 +60,14 @@ Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::vector<st
     RETURN_IF_ERROR(statuses);
     std::erase_if(*statuses, [](const auto& status) { return status.at("safe_to_stop") == true; });
     int64_t remaining_count = 0;
+    bool has_advancing_copy = false;
     for (const nlohmann::json& status : *statuses) {
+      has_advancing_copy |=
+          status.at("obstacle").at("message").get<std::string>().ends_with(kAdvancingCopySuffix);
       remaining_count += status.at("reference_count").get<int64_t>() +
                          status.at("unverified_count").get<int64_t>();
     }
-    const double elapsed_s = progress.record_remaining_count(remaining_count);
+    const double elapsed_s = progress.record_remaining_count(remaining_count, has_advancing_copy);
     if (statuses->empty()) return {};
     for (const nlohmann::json& status : *statuses) {
       const nlohmann::json& obstacle = status.at("obstacle");
@@ -209,7 +213,8 @@ class RemoveCommand {
           std::vector(checking_urls_)));
       if (last_outcome_) return {};
       const Error& error = last_outcome_.error();
-      const double stall_s = progress.record_remaining_count(parse_remaining_count(error));
+      const double stall_s = progress.record_remaining_count(
+          parse_remaining_count(error), error.message.ends_with(kAdvancingCopySuffix));
       if (stall_s >= client.get_retry_timeout_s()) {
         return make_error(ErrorCode::kResourceExhausted, "no progress for {:.0f} s: {}", stall_s,
                           error.message);

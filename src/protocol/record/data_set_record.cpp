@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "common/data_set_limits.h"
 #include "protocol/core/failure.h"
 #include "protocol/record/register_changes.h"
 
@@ -19,7 +20,8 @@ bool open_import(pb::Register& value, const pb::DataSetRequest::Open& request,
   pb::DataSet& data_set = *value.mutable_definition()->mutable_data_set();
   if (data_set.import_id() == request.import_id()) return false;
   data_set.set_import_id(request.import_id());
-  data_set.set_copy_count(std::max(data_set.copy_count(), request.copy_count()));
+  if (request.copy_count() > 0)
+    data_set.set_copy_count(merge_copy_counts(data_set.copy_count(), request.copy_count()));
   // Any other value restarts the record's age.
   value.set_finished_at_ms(std::max(wall_time_ms, value.finished_at_ms() + 1));
   return true;
@@ -102,6 +104,16 @@ Result<void> check_references_are_stale(const pb::DataSet& data_set,
       data_set.name(), run_ids.size(),
       fmt::join(std::span(run_ids).first(std::min(run_ids.size(), kMaxNamedRunCount)), ", "),
       run_ids.size() > kMaxNamedRunCount ? ", ..." : "");
+}
+
+int get_copy_count(const Membership& membership, const pb::DataSet& data_set) {
+  if (data_set.copy_count() > 0) return data_set.copy_count();
+  return get_default_part_copy_count(static_cast<int>(membership.get_roster().size()));
+}
+
+int merge_copy_counts(int first_count, int second_count) {
+  const int count = std::max(first_count, second_count);
+  return std::min(first_count, second_count) == 0 && count <= kMinDefaultPartCopyCount ? 0 : count;
 }
 
 bool apply_data_set_request(pb::Register& value, const pb::DataSetRequest& request,

@@ -2,8 +2,14 @@
 #pragma once
 
 #include "protocol/membership/catalog.h"
+#include "protocol/membership/membership.h"
 
 namespace parareal {
+
+// A stored copy_count of 0 selects the default, which follows the size of the roster.
+int get_copy_count(const Membership& membership, const pb::DataSet& data_set);
+// The higher of two stored counts. The default counts as slightly above its minimum.
+int merge_copy_counts(int first_count, int second_count);
 
 // An incomplete data set, and a temporary one that no run has named, expire this long after the
 // latest Open request.

@@ -27,6 +27,9 @@ class PaxosRound : public std::enable_shared_from_this<PaxosRound> {
     starts_hash_ = context_.membership.hash_starts(request_.base().summary().holders());
     pb::Envelope message = make_envelope(get_run_id());
     *message.mutable_vote_request() = request_;
+    // The first phase has sent the base.
+    if (request_.has_value() && request_.ByteSizeLong() > kMaxRegisterMessageSizeBytes)
+      message.mutable_vote_request()->mutable_base()->clear_definition();
     for (const pb::NodeReference& holder : request_.base().summary().holders()) {
       if (!context_.membership.is_alive(holder)) continue;
       ++pending_count_;

@@ -5,9 +5,13 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/core/environment.h"
 #include "protocol/record/record_state.h"
 
 namespace parareal {
+
+// A larger message with two registers omits one. The rest of the limit is for envelopes.
+inline constexpr size_t kMaxRegisterMessageSizeBytes = kMaxMessageSizeBytes - 4096;
 
 struct ProposalOutcome {
   // A later register than the base: the proposed value, or one that won instead.

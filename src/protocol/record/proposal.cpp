@@ -67,7 +67,10 @@ class CreationVoteCounter final : public VoteCounter {
     // A new value could not be withdrawn if too few of its holders turned out to be able to serve
     // it. An earlier value's holders may not have been asked yet.
     if (!is_second_phase_) {
-      return has_earlier_value_ || holder_promises_.is_met() ? nullptr : &summary;
+      if (has_earlier_value_) return nullptr;
+      // Most of them may have been removed while the submission stored its inputs.
+      return holder_promises_.is_met() && !may_have_lost_outcome(membership_, summary) ? nullptr
+                                                                                       : &summary;
     }
     // The decision lets the clients learn that the run is lost.
     if (count_surviving_holders(membership_, summary) == 0) return nullptr;

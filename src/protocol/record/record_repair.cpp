@@ -57,6 +57,12 @@ bool RecordRepair::has_active_copies() const {
       repairs_, [](const auto& entry) { return entry.second.kind == RepairKind::kCopy; });
 }
 
+bool RecordRepair::has_advancing_copy() const {
+  return std::ranges::any_of(repairs_, [](const auto& entry) {
+    return entry.second.kind == RepairKind::kCopy && entry.second.replicator->has_advancing_copy();
+  });
+}
+
 bool RecordRepair::awaits_recomputation() const {
   const auto needs_slot = [](const auto& entry) {
     return entry.second.kind > RepairKind::kCopy && entry.second.refusal_count < kMaxRefusalCount;

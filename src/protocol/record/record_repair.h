@@ -20,6 +20,7 @@ class RecordRepair {
   // `reserve_recomputation` is called before a series of solves and replays, and may defer it.
   void advance(const std::function<bool()>& reserve_recomputation);
   bool has_active_copies() const;
+  bool has_advancing_copy() const;
   bool has_deferred_recomputations() const { return has_deferred_recomputations_; }
   // Whether a lost blob needs a solve slot, and has not been refused repeatedly in spite of one.
   bool awaits_recomputation() const;

@@ -140,6 +140,8 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
                                 state_.get_definition_hash())) {
     reported_failure_ = make_duplicate_run_failure();
   } else if (report.has_failure()) {
+    if (message.slice_index() < state_.get_saved_count())
+      recomputations_.add_failure(report.failure());
     if (report.failure().code() == "worker_failure" && !confirms_worker_failure(message))
       return context_.messenger.reply(Caller(message), {});
     reported_failure_ = report.failure();

@@ -37,6 +37,9 @@ class RecordReplica {
   const PartLossCheck& get_part_losses() const { return part_losses_; }
   std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
   const RecomputationReports& get_recomputations() const { return recomputations_; }
+  bool has_advancing_copy() const {
+    return repair_.has_advancing_copy() || sync_.has_advancing_copy();
+  }
   // This run's contribution to Member.Process.recomputation_slot_count.
   int count_recomputation_slots() const;
   // The latest report of the delivering node. It is neither stored nor replicated.
@@ -53,7 +56,9 @@ class RecordReplica {
   // confirm.
   void decide(Change change, RecordSync::ConfirmationHandler handler);
 
-  void handle_sync(const pb::Envelope& message) { sync_.handle_request(message); }
+  void handle_sync(const pb::Envelope& message) {
+    sync_.handle_request(message, repair_.has_advancing_copy());
+  }
   void handle_vote_request(const pb::Envelope& message);
   void handle_report(const pb::Envelope& message);
   void handle_tick();

@@ -472,6 +472,15 @@ void RecordService::handle_sync(const pb::Envelope& message) {
 
 void RecordService::handle_vote_request(const pb::Envelope& message) {
   const pb::Register& base = message.vote_request().base();
+  if (is_created(base.summary()) && !base.has_definition()) {
+    const RecordReplica* holder = find_replica(message.run_id());
+    if (!holder ||
+        holder->get_state().get_summary().SerializeAsString() != base.summary().SerializeAsString())
+      return context_.messenger.reply(Caller(message), {});
+    pb::Envelope whole_message = message;
+    *whole_message.mutable_vote_request()->mutable_base() = holder->get_state().get_register();
+    return handle_vote_request(whole_message);
+  }
   RecordReplica* replica = open_replica(message.run_id(), base);
   const pb::RunSummary* published = context_.catalog.find(message.run_id());
   const bool is_current = !published || !is_newer_summary(*published, base.summary());
@@ -528,6 +537,9 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
                         replica->get_delivery_report(), *response.mutable_run());
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
       response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
+      response.mutable_run()->set_has_advancing_copy(replica->has_advancing_copy());
+      if (const std::optional<pb::Failure> failure = replica->get_recomputations().find_failure())
+        *response.mutable_run()->mutable_recomputation_failure() = *failure;
       if (response.run().state() == pb::RUN_STATE_RUNNING) {
         if (std::string cause = replica->get_part_losses().describe_wait(); !cause.empty())
           response.mutable_run()->set_stall_cause(std::move(cause));
@@ -608,8 +620,10 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   if (request.has_data_set()) {
     pb::ClientResponse response =
         answer_data_set_request(state.get_register(), request.data_set(), context_.catalog);
-    if (response.has_run())
-      describe_holders(context_.membership, state.get_summary(), *response.mutable_run());
+    if (!response.has_run()) return response;
+    describe_holders(context_.membership, state.get_summary(), *response.mutable_run());
+    pb::DataSet& data_set = *response.mutable_run()->mutable_data_set()->mutable_data_set();
+    data_set.set_copy_count(get_copy_count(context_.membership, data_set));
     return response;
   }
   if (request.has_submit() && !is_same_job(request.submit(), state.get_job())) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/membership/run_control.h"
+#include "protocol/record/paxos_round.h"
 #include "protocol/runs/run_directory.h"
 
 namespace parareal {
@@ -170,7 +171,20 @@ void RecordSync::confirm(ConfirmationHandler handler, bool awaits_live_holders) 
   advance_call_.request();
 }
 
-void RecordSync::handle_request(const pb::Envelope& message) {
+bool RecordSync::is_receiving_input() const {
+  return std::ranges::any_of(list_missing_inputs(), [&](int index) {
+    return context_.runtime.get_environment().is_receiving_blob(get_input_digest(index));
+  });
+}
+
+bool RecordSync::has_advancing_copy() const {
+  return is_receiving_input() || std::ranges::any_of(peers_by_disk_id_, [&](const auto& entry) {
+           return entry.second.has_advancing_copy &&
+                  !context_.runtime.has_elapsed(entry.second.called_at, kQuorumTimeout);
+         });
+}
+
+void RecordSync::handle_request(const pb::Envelope& message, bool has_advancing_repair) {
   const pb::RecordSync& request = message.record_sync();
   if (request.is_confirmation()) peer_confirmation_time_ = context_.runtime.get_time();
   merge(request);
@@ -181,9 +195,16 @@ void RecordSync::handle_request(const pb::Envelope& message) {
                         /*include_slices=*/true);
   *sync.mutable_acceptor() = state_.get_acceptor();
   sync.set_is_caught_up(is_caught_up_);
+  // A holder does not get the others' reports, which would circulate for ever.
+  sync.set_has_advancing_copy(
+      has_advancing_repair ||
+      (request.version() == 0 ? has_advancing_copy() : is_receiving_input()));
   sync.set_starts_hash(context_.membership.hash_starts(state_.get_summary().holders()));
   for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
   for (const int index : verify_inputs()) sync.add_unverified_input_indexes(index);
+  // The caller repeats its call once it has the register.
+  if (sync.has_decided() && sync.ByteSizeLong() > kMaxRegisterMessageSizeBytes)
+    *reply.mutable_run_information()->mutable_decided() = state_.get_register();
   reply_when_durable(Caller(message), std::move(reply));
 }
 
@@ -279,6 +300,8 @@ void RecordSync::call_peer(const pb::NodeReference& holder, Peer& peer) {
     } else {
       peer.failed_at = context_.runtime.get_time();
     }
+    if (reply && reply->run_information().has_decided())
+      adopt_register(reply->run_information().decided());
     if (reply && !reply->rumors().runs().empty()) {
       context_.catalog.merge(reply->rumors().runs(0), /*is_rumor=*/false);
     }
@@ -301,6 +324,7 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
   peer.revisions.assign(sync.revisions().begin(), sync.revisions().end());
   peer.saved_count = std::ranges::find(peer.revisions, 0) - peer.revisions.begin();
   peer.is_caught_up = sync.is_caught_up();
+  peer.has_advancing_copy = sync.has_advancing_copy();
   // The voters of an undecided creation may disagree on its holders.
   peer.knows_same_starts =
       !is_created(state_.get_summary()) ||

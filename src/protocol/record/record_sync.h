@@ -63,7 +63,10 @@ class RecordSync {
   // A linearizable read: merges a majority, and then writes the result back to a majority.
   // With `awaits_live_holders`, it first waits up to kCallTimeout for the replies of all of them.
   void confirm(ConfirmationHandler handler, bool awaits_live_holders = false);
-  void handle_request(const pb::Envelope& message);
+  // `has_advancing_repair` is RecordRepair::has_advancing_copy.
+  void handle_request(const pb::Envelope& message, bool has_advancing_repair);
+  // Whether this holder is receiving an input, or another has just reported such progress.
+  bool has_advancing_copy() const;
   // Sends `reply` once the replica's changes so far are fsynced.
   void reply_when_durable(Caller caller, pb::Envelope reply);
   const Digest& get_input_digest(int input_index) const;
@@ -82,6 +85,8 @@ class RecordSync {
 
  private:
   // What a holder's last reply said.
+  bool is_receiving_input() const;
+
   struct Peer {
     uint64_t boot_id = 0;
     uint64_t call_number = 0;
@@ -92,6 +97,7 @@ class RecordSync {
     std::vector<uint32_t> revisions;
     bool is_caught_up = false;
     bool knows_same_starts = false;
+    bool has_advancing_copy = false;
     int64_t age_ms = 0;
     std::vector<int> missing_input_indexes;
     std::vector<int> unverified_input_indexes;

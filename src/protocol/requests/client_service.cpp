@@ -123,7 +123,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kUpdateRun:
       return route_request(context_, request.update_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kRetryRun:
-      return retry_run(context_.membership, std::bind_front(&ClientService::handle_request, this),
+      return retry_run(context_, std::bind_front(&ClientService::handle_request, this),
                        request.retry_run(), std::move(handler));
     case pb::ClientRequest::kDeleteRun:
       return delete_run(request, std::move(handler));
@@ -326,11 +326,22 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
                               const ResponseHandler& handler) {
   const std::optional<pb::CopyRequest> request = find_copy_request(run, digest);
   if (!request) return handler(make_error_response(describe_absent_blob(run, digest)));
-  const auto answer = [pending_handler = std::make_shared<ResponseHandler>(handler),
-                       digest](std::string_view description) {
+  const bool has_source = std::ranges::any_of(request->source_names(), [&](const auto& name) {
+    return context_.membership.is_alive(name);
+  });
+  std::optional<Error> final_error;
+  if (run.has_recomputation_failure() && request->may_replay() && !has_source) {
+    final_error = make_error(ErrorCode::kConflict,
+                             "blob sha256={} has no copy on a live node, and its recomputation "
+                             "fails with {}: {}",
+                             format_hex(digest), run.recomputation_failure().code(),
+                             run.recomputation_failure().message());
+  }
+  const auto answer = [pending_handler = std::make_shared<ResponseHandler>(handler), digest,
+                       final_error](std::string_view description) {
     if (!*pending_handler) return;
-    const Error error =
-        make_error(ErrorCode::kUnavailable, "blob sha256={} {}", format_hex(digest), description);
+    const Error error = final_error.value_or(
+        make_error(ErrorCode::kUnavailable, "blob sha256={} {}", format_hex(digest), description));
     std::exchange(*pending_handler,
                   nullptr)(description.empty() ? pb::ClientResponse() : make_error_response(error));
   };

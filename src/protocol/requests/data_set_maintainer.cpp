@@ -52,8 +52,9 @@ bool DataSetMaintainer::maintain_data_set(const pb::Register& value, uint64_t vi
   const pb::DataSet& data_set = value.definition().data_set();
   if (!data_set.has_content()) return false;
   const bool should_delete = data_set.is_temporary() && is_unreferenced(value);
-  const uint64_t hash =
-      compute_hash(fmt::format("{} {}", data_set.copy_count(), should_delete), view_hash);
+  const uint64_t hash = compute_hash(
+      fmt::format("{} {}", get_copy_count(context_.membership, data_set), should_delete),
+      view_hash);
   // The delay lets a node restart without any copy being made.
   if (hash != entry.checked_hash && !entry.check_time) {
     entry.check_time =
@@ -93,11 +94,11 @@ bool DataSetMaintainer::is_unreferenced(const pb::Register& value) const {
 
 void DataSetMaintainer::check_copies(const std::string& data_set_id, const pb::DataSet& data_set) {
   locate_blobs(context_, data_set_id, {}, [=, this](BlobLocations pins) {
+    const int copy_count = get_copy_count(context_.membership, data_set);
     std::vector<PartCopy> parts;
     for (const pb::Blob& blob : data_set.content().blobs()) {
       const std::vector<std::string>& names = pins.get_names(blob.digest());
-      if (count_missing_copies(context_.membership, blob.digest(), data_set.copy_count(), names) >
-          0) {
+      if (count_missing_copies(context_.membership, blob.digest(), copy_count, names) > 0) {
         parts.push_back({blob, {}, {}, /*confirmed_names=*/names});
       }
     }
@@ -105,7 +106,7 @@ void DataSetMaintainer::check_copies(const std::string& data_set_id, const pb::D
     std::ranges::stable_sort(parts, {},
                              [](const PartCopy& part) { return part.confirmed_names.size(); });
     release_foreign_pins(data_set_id, data_set, std::move(pins));
-    repair_copies(data_set_id, data_set.copy_count(), std::move(parts));
+    repair_copies(data_set_id, copy_count, std::move(parts));
   });
 }
 

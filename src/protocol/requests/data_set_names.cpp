@@ -1,6 +1,5 @@
 #include "protocol/requests/data_set_names.h"
 
-#include "common/data_set_limits.h"
 #include "common/run_id.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/record_group.h"
@@ -32,7 +31,7 @@ void create_data_set(NodeContext& context, const std::string& data_set_id,
   }
   data_set.set_name(request.data_set().name());
   data_set.set_owner(options.owner());
-  data_set.set_copy_count(options.copy_count() > 0 ? options.copy_count() : kDefaultPartCopyCount);
+  data_set.set_copy_count(options.copy_count());
   data_set.set_is_temporary(options.is_temporary());
   data_set.set_import_id(options.import_id());
   create_record(context, std::move(value), request, /*handle_abort=*/[] {}, handler);
@@ -65,18 +64,24 @@ void search_generations(NodeContext& context, const pb::ClientRequest& request, 
                    "data set {:?} was deleted during this request; repeat it", name)));
   }
   const std::string data_set_id = compute_data_set_id(name, generation);
-  route_request(context, data_set_id, request, [=, &context](pb::ClientResponse response) {
+  const auto handle_record = [=, &context](pb::ClientResponse response) {
     if (const auto checked = check_new_import(request, response.deleted_import_id()); !checked)
       return handler(make_error_response(checked.error()));
     if (response.is_run_deleted() || response.run().has_failure())
       return search_generations(context, request, generation + 1, handler);
     response.set_data_set_generation(generation);
     if (!has_error(response, ErrorCode::kNotFound)) return handler(std::move(response));
-    if (request.data_set().has_open())
-      return create_data_set(context, data_set_id, request, handler);
     response.set_error_message(
         fmt::format("data set {:?} is unknown; expected one of `parareal input list`", name));
     handler(std::move(response));
+  };
+  route_request(context, data_set_id, request, [=, &context](pb::ClientResponse response) {
+    const bool is_unknown = has_error(response, ErrorCode::kNotFound) && !response.is_run_deleted();
+    const bool is_undeniable = is_undeniable_id(context, data_set_id, response);
+    if (request.data_set().has_open() && (is_unknown || is_undeniable))
+      return create_data_set(context, data_set_id, request, handle_record);
+    if (is_undeniable) response.mutable_run()->set_is_unavailable(true);
+    handle_record(std::move(response));
   });
 }
 

@@ -12,7 +12,8 @@ namespace parareal {
 std::string compute_data_set_id(const std::string& name, int generation);
 
 // Passes `request` to the holders of the data set that it names. An Open request creates that if
-// necessary. `handler` runs once, perhaps before the function returns.
+// necessary. If too few nodes can deny that the name has one, another request gets kUnavailable
+// with run.is_unavailable. `handler` runs once, perhaps before the function returns.
 void route_data_set_request(NodeContext& context, const pb::DataSetRequest& request,
                             const ResponseHandler& handler);
 

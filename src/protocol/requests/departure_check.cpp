@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/requests/mode_outcome.h"
+
 namespace parareal {
 namespace {
 
@@ -51,15 +53,18 @@ pb::DepartureStatus DepartureCheck::get_status() {
   if (has_passed()) return status;
   std::map<DepartureObstacle, std::set<std::string>> run_ids_by_obstacle;
   int64_t remaining_count = 0;
+  bool has_advancing_copy = false;
   for (const std::string& run_id : pending_run_ids_) {
     const Run& run = runs_by_id_.at(run_id);
     const auto obstacle = std::min(run.check->get_obstacle(), DepartureObstacle::kUnchecked);
     run_ids_by_obstacle[obstacle].insert(run_id);
+    has_advancing_copy |= run.is_initial && run.check->has_advancing_copy();
     if (run.is_initial) remaining_count += std::max<int64_t>(run.check->count_remaining_items(), 1);
   }
   status.set_remaining_count(std::max<int64_t>(remaining_count, 1));
   const auto& [obstacle, run_ids] = *run_ids_by_obstacle.begin();
   status.set_obstacle(describe_obstacle(obstacle, run_ids));
+  if (has_advancing_copy) status.mutable_obstacle()->append(kAdvancingCopySuffix);
   return status;
 }
 

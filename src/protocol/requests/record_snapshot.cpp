@@ -37,7 +37,7 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
     const int count = requires_catch_up_ || pending_count_ > 0 ? caught_up_count : answer_count;
     if (count >= get_quorum_size(context_, summary_) &&
         !is_newer_summary(summary_, value_.summary())) {
-      RecordSnapshot snapshot{std::move(value_), {}};
+      RecordSnapshot snapshot{std::move(value_), {}, has_advancing_copy_};
       for (auto& [index, slice] : slices_by_index_) {
         mark_released_states(snapshot.value, slice);
         snapshot.slices.push_back(std::move(slice));
@@ -65,6 +65,7 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
 
   void merge_replica(uint64_t disk_id, const pb::RecordSync& replica) {
     answering_disk_ids_.insert(disk_id);
+    has_advancing_copy_ |= replica.has_advancing_copy();
     if (replica.is_caught_up()) caught_up_disk_ids_.insert(disk_id);
     if (is_newer_summary(replica.decided().summary(), value_.summary())) value_ = replica.decided();
     if (is_newer_summary(value_.summary(), summary_)) summary_ = value_.summary();
@@ -83,6 +84,7 @@ class SnapshotRead : public std::enable_shared_from_this<SnapshotRead> {
   std::set<uint64_t> called_disk_ids_;
   std::set<uint64_t> answering_disk_ids_;
   std::set<uint64_t> caught_up_disk_ids_;
+  bool has_advancing_copy_ = false;
   int pending_count_ = 0;
   int lacking_count_ = 0;  // Of the holders that know the summary, but have no replica.
 };

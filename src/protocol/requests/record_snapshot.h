@@ -13,6 +13,7 @@ namespace parareal {
 struct RecordSnapshot {
   pb::Register value;
   std::vector<pb::SavedSlice> slices;  // The saved ones.
+  bool has_advancing_copy = false;     // As in RunStatus.
 };
 
 // `handler` gets the merged replicas of a quorum, or nothing. It runs once, perhaps before the

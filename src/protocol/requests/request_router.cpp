@@ -255,6 +255,11 @@ void route_request(NodeContext& context, const std::string& run_id,
   }
 }
 
+bool is_undeniable_id(const NodeContext& context, const std::string& run_id,
+                      const pb::ClientResponse& response) {
+  return has_error(response, ErrorCode::kUnavailable) && !context.catalog.find(run_id);
+}
+
 void route_request(NodeContext& context, const pb::Register& decided,
                    const pb::ClientRequest& request, ResponseHandler handler) {
   if (count_surviving_holders(context.membership, decided.summary()) > 0) {

@@ -24,6 +24,11 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
 void route_request(NodeContext& context, const std::string& run_id,
                    const pb::ClientRequest& request, ResponseHandler handler);
 
+// Whether `response` of route_request only says that too few nodes have denied an ID that the
+// catalog lacks. A bare majority can still decide its creation, which finds any existing record.
+bool is_undeniable_id(const NodeContext& context, const std::string& run_id,
+                      const pb::ClientResponse& response);
+
 // As route_request, for a run whose register `decided` the holders may not have learned yet.
 void route_request(NodeContext& context, const pb::Register& decided,
                    const pb::ClientRequest& request, ResponseHandler handler);

@@ -51,6 +51,7 @@ void RunCopyCheck::read_record() {
 
 void RunCopyCheck::handle_record(const std::optional<RecordSnapshot>& record) {
   if (!record) return end_attempt(DepartureObstacle::kUnavailableRecord);
+  if (record->has_advancing_copy) advanced_at_ = context_.runtime.get_time();
   queued_blobs_.clear();
   failure_count_ = 0;
   reference_count_ =
@@ -144,6 +145,7 @@ void RunCopyCheck::advance_verification(const std::shared_ptr<Verification>& ver
     message.mutable_copy_request()->set_accepts_progress(true);
   const auto handle_reply = [this, verification, &witnesses, name](const pb::Envelope* reply) {
     if (reply && reply->copy_result().is_in_progress()) {
+      if (verification->phase != Phase::kRecomputation) advanced_at_ = context_.runtime.get_time();
       verification->called_names.erase(name);
       return advance_verification(verification);
     }

@@ -35,6 +35,10 @@ class RunCopyCheck {
   // The copies and records that are known to await their move or their hash.
   int64_t count_remaining_items() const;
   bool are_witnesses_valid() const;
+  // Whether a slow transfer of one of the run's blobs has just made progress.
+  bool has_advancing_copy() const {
+    return !context_.runtime.has_elapsed(advanced_at_, kCallTimeout);
+  }
 
  private:
   using Witnesses = std::set<std::pair<std::string, uint64_t>>;  // Node names and boot IDs.
@@ -70,6 +74,7 @@ class RunCopyCheck {
   std::string missing_blob_description_;
   std::map<std::pair<Digest, int>, Witnesses> witnesses_by_copy_key_;
   Witnesses witnesses_;  // Of all blobs, once an attempt has passed.
+  Instant advanced_at_ = kDistantPast;
 
   // Of the current attempt.
   Callback handler_;

@@ -1,11 +1,13 @@
 #include "protocol/requests/run_retry.h"
 
 #include <memory>
+#include <optional>
 
 #include "common/run_id.h"
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/model_versions.h"
+#include "protocol/requests/data_set_replacement.h"
 #include "protocol/runs/run_directory.h"
 
 namespace parareal {
@@ -49,9 +51,9 @@ pb::Job make_retry_job(const pb::RunStatus& source) {
 
 class RunRetry : public std::enable_shared_from_this<RunRetry> {
  public:
-  RunRetry(const Membership& membership, RequestSender send_request,
-           pb::ClientRequest::RetryRun request, ResponseHandler handler)
-      : membership_(membership),
+  RunRetry(NodeContext& context, RequestSender send_request, pb::ClientRequest::RetryRun request,
+           ResponseHandler handler)
+      : context_(context),
         send_request_(std::move(send_request)),
         request_(std::move(request)),
         handler_(std::move(handler)) {}
@@ -66,16 +68,24 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     send_request_(request, std::bind_front(handle_run, shared_from_this()));
   }
 
-  void refuse_request(const Error& error) { handler_(make_error_response(error)); }
+  void refuse_request(const Error& error) { send_refusal(make_error_response(error)); }
+
+  // An earlier retry would answer the request, whatever has become of its source since.
+  void send_refusal(pb::ClientResponse response) {
+    handler_(failed_lookup_ ? *std::move(failed_lookup_) : std::move(response));
+  }
 
   void handle_earlier_retry(pb::ClientResponse response) {
+    failed_lookup_.reset();
+    if (is_undeniable_id(context_, compute_run_id(request_.request_id()), response))
+      failed_lookup_ = response;
     if (response.is_run_deleted()) {
       return refuse_request(make_error(
           ErrorCode::kConflict,
           "the retry of run_id={} with request_id={:?} was deleted; expected a new request ID",
           request_.run_id(), request_.request_id()));
     }
-    if (has_error(response, ErrorCode::kNotFound)) {
+    if (failed_lookup_ || has_error(response, ErrorCode::kNotFound)) {
       const Result<void> checked = check_reserved_id(request_.request_id(), request_.run_id());
       return checked ? read_run(request_.run_id(), &RunRetry::handle_source)
                      : refuse_request(checked.error());
@@ -102,7 +112,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
   }
 
   void handle_source(pb::ClientResponse response) {
-    if (!response.has_run()) return handler_(std::move(response));
+    if (!response.has_run()) return send_refusal(std::move(response));
     const pb::RunStatus& source = response.run();
     if (!is_retryable(source)) {
       return refuse_request(make_error(
@@ -115,7 +125,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     job_ = make_retry_job(source);
     if (job_.retry_source().reused_slice_count() > 0)
       thinned_slice_count_ = source.thinned_slice_count();
-    if (const auto failure = find_version_failure(membership_, job_.problem())) {
+    if (const auto failure = find_version_failure(context_.membership, job_.problem())) {
       return refuse_request(make_error(ErrorCode::kConflict, "run_id={} cannot be retried: {}",
                                        source.run_id(), failure->message()));
     }
@@ -161,11 +171,20 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
 
   void handle_inputs(pb::ClientResponse response) {
     if (response.error_code() != 0) return handler_(std::move(response));
-    if (response.missing_digests().empty()) return submit_job();
+    if (response.missing_digests().empty()) {
+      return replace_lost_data_sets(context_, job_,
+                                    std::bind_front(&RunRetry::handle_job, shared_from_this()));
+    }
     refuse_request(make_error(
         failure_code_ == "input_lost" ? ErrorCode::kConflict : ErrorCode::kUnavailable,
         "no live node has the input sha256={} of run_id={}; if it is lost, submit the job again",
         format_hex(response.missing_digests(0)), request_.run_id()));
+  }
+
+  void handle_job(Result<pb::Job> job) {
+    if (!job) return refuse_request(job.error());
+    job_ = *std::move(job);
+    submit_job();
   }
 
   void submit_job() {
@@ -185,10 +204,11 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     handler_(std::move(response));
   }
 
-  const Membership& membership_;
+  NodeContext& context_;
   RequestSender send_request_;
   pb::ClientRequest::RetryRun request_;
   ResponseHandler handler_;
+  std::optional<pb::ClientResponse> failed_lookup_;  // Of an earlier retry, which may exist.
   pb::Job job_;
   std::string failure_code_;
   int thinned_slice_count_ = 0;
@@ -214,9 +234,9 @@ Result<void> check_reserved_id(const std::string& request_id, const std::string&
                     request_id);
 }
 
-void retry_run(const Membership& membership, RequestSender send_request,
+void retry_run(NodeContext& context, RequestSender send_request,
                const pb::ClientRequest::RetryRun& request, ResponseHandler handler) {
-  std::make_shared<RunRetry>(membership, std::move(send_request), request, std::move(handler))
+  std::make_shared<RunRetry>(context, std::move(send_request), request, std::move(handler))
       ->start();
 }
 

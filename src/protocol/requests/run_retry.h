@@ -12,7 +12,7 @@ using RequestSender =
 
 // `handler` runs once, perhaps before the function returns. Repeating a request is safe, also after
 // the retried run is deleted.
-void retry_run(const Membership& membership, RequestSender send_request,
+void retry_run(NodeContext& context, RequestSender send_request,
                const pb::ClientRequest::RetryRun& request, ResponseHandler handler);
 
 // Refuses the default request ID of another run's retry, which that run's continuations follow.

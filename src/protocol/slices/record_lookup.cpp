@@ -1,6 +1,7 @@
 #include "protocol/slices/record_lookup.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/slices/saved_blobs.h"
 
@@ -21,6 +22,17 @@ bool RecordLookup::poll_answer() {
 void RecordLookup::expire_answer() {
   round_.reset();
   answered_at_ = kDistantPast;
+}
+
+bool RecordLookup::contradicts(const pb::Certificate& certificate) const {
+  const auto entry = answer_.slices.find(slice_index_);
+  return entry != answer_.slices.end() &&
+         std::ranges::any_of(
+             std::array{BlobRole::kStartState, BlobRole::kOutput, BlobRole::kDiagnostics},
+             [&](BlobRole role) {
+               return get_blob(entry->second.certificate(), role).digest() !=
+                      get_blob(certificate, role).digest();
+             });
 }
 
 std::optional<pb::LinkHistory> RecordLookup::find_predecessor_history() const {

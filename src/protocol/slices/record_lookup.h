@@ -30,6 +30,8 @@ class RecordLookup {
   bool is_conclusive(int slice_index) const {
     return has_slice(slice_index) || answer_.has_caught_up_holder;
   }
+  // Whether the record has saved the slice with another start state or other outputs.
+  bool contradicts(const pb::Certificate& certificate) const;
   // Absent without a checkpoint.
   std::optional<pb::LinkHistory> find_predecessor_history() const;
   std::vector<std::string> list_copy_names(const Digest& digest) const;

@@ -190,6 +190,9 @@ void Slice::advance() {
       outcome && !context_.work_deadline) {
     supervisor_.handle_repeated_failure(*outcome);
   }
+  // A replay that has not given the requested blob may have given other bytes.
+  if (is_saved() && computation_->get_output().certificate && lacks_requested_blob())
+    lookup_.poll_answer();
   if (const std::optional<pb::Failure> failure = find_failure()) {
     pb::RecordReport report;
     *report.mutable_failure() = *failure;
@@ -268,6 +271,10 @@ bool Slice::needs_all_tasks() const {
       !context_.runtime.has_elapsed(messages_demanded_at_, kRequestLifetime)) {
     return true;
   }
+  return lacks_requested_blob();
+}
+
+bool Slice::lacks_requested_blob() const {
   return is_demanded() && std::ranges::any_of(blob_request_times_, [&](const auto& entry) {
            return !computation_->knows_blob(entry.first.first);
          });
@@ -456,7 +463,9 @@ bool Slice::save() {
 
 std::optional<pb::Failure> Slice::find_failure() const {
   if (run_->is_duplicate()) return make_duplicate_run_failure();
-  if (log_.has_conflict()) return make_nondeterminism_failure(slice_index_);
+  const auto& certificate = computation_->get_output().certificate;
+  if (log_.has_conflict() || (certificate && lookup_.contradicts(*certificate)))
+    return make_nondeterminism_failure(slice_index_);
   if (auto failure = find_sample_failure(run_->get_problem(), log_, computation_->get_output()))
     return failure;
   return supervisor_.get_failure() ? supervisor_.get_failure() : computation_->get_output().failure;

@@ -51,6 +51,7 @@ class Slice {
   void begin_ownership();
   // Whether the slice must run to its end, instead of only supplying blobs that its log names.
   bool needs_all_tasks() const;
+  bool lacks_requested_blob() const;
   bool is_obsolete() const;
   bool is_prompted() const;
   bool is_demanded() const;

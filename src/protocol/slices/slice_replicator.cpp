@@ -227,10 +227,14 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
     request.add_source_names(context_.runtime.get_name());
     request.set_accepts_progress(is_compute_node(membership.get_self()));
   }
-  if (is_large_blob(request.size_bytes())) request.set_accepts_progress(true);
+  const bool has_source = is_first_save || has_live_copy(membership, copies);
+  // On a slow link, even a small blob outlasts a call.
+  if (is_large_blob(request.size_bytes()) ||
+      (!is_first_save && has_source && progress.failure_count > 0)) {
+    request.set_accepts_progress(true);
+  }
   // Each candidate gets twice as many attempts as the one before, so that a slow transfer
   // finishes somewhere, and a broken node is passed over.
-  const bool has_source = is_first_save || has_live_copy(membership, copies);
   const size_t skipped_count = std::bit_width(progress.failure_count / (has_source ? 3 : 10));
   std::ranges::rotate(names, names.begin() + skipped_count % names.size());
   for (const std::string& name : names) {
@@ -297,13 +301,13 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
   pb::Envelope message = make_envelope(run_id_);
   *message.mutable_copy_request() = request;
   if (saved_count_ > 0) message.mutable_progress()->set_saved_count(saved_count_);
-  const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
+  const bool is_slow = is_large_blob(request.size_bytes()) || request.may_replay();
+  const auto handle_reply = [this, role, name, is_slow, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     awaits_reply_ = false;
     change_call_.request();
     if (reply && reply->copy_result().is_in_progress()) {
-      if (is_large_blob(get_blob(slice_, role).size_bytes()))
-        advanced_at_ = context_.runtime.get_time();
+      if (is_slow) advanced_at_ = context_.runtime.get_time();
       return;
     }
     const bool is_stored = reply && reply->copy_result().is_stored();

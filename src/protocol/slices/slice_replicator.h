@@ -78,7 +78,8 @@ class SliceReplicator {
   void set_failure_count(BlobRole role, size_t count) { progress_[role].failure_count = count; }
   // Whether a node has answered that it cannot get the blob.
   bool has_refusal(BlobRole role) { return progress_[role].has_refusal; }
-  // Whether a node has recently answered that its copy of a large blob is in progress.
+  // Whether a node has recently answered that its copy of a large blob, or its repair, is in
+  // progress.
   bool has_advancing_copy() const {
     return !context_.runtime.has_elapsed(advanced_at_, kCallTimeout);
   }

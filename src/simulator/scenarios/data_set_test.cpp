@@ -23,7 +23,9 @@ pb::Blob make_part(int index) {
 
 class DataSetClient {
  public:
-  explicit DataSetClient(SimulatedCluster& cluster) : cluster_(cluster) { open_data_set(); }
+  explicit DataSetClient(SimulatedCluster& cluster, int copy_count = 0) : cluster_(cluster) {
+    open_data_set(copy_count);
+  }
 
   const std::string& get_id() const { return id_; }
 
@@ -38,8 +40,10 @@ class DataSetClient {
     return make_request(&pb::DataSetRequest::mutable_delete_data_set);
   }
 
-  void open_data_set() {
-    id_ = cluster_.execute_request(make_request(&pb::DataSetRequest::mutable_open)).run().run_id();
+  void open_data_set(int copy_count = 0) {
+    const pb::ClientRequest request = make_request(
+        [&](pb::DataSetRequest& data_set) { data_set.mutable_open()->set_copy_count(copy_count); });
+    id_ = cluster_.execute_request(request).run().run_id();
   }
   pb::ClientResponse store_parts(int part_count) {
     SimulatedNode& node = cluster_.get_nodes()[0];
@@ -213,7 +217,7 @@ TEST(DataSetTest, PartsKeepOneCopyInEachFailureDomainAndNoneOnComputeNodes) {
   for (const char* domain : {"a", "b", "c", "a", "b", "c", "a", "a"}) cluster.add_node({domain});
   cluster.add_node({.failure_domain = "d", .role = pb::NODE_ROLE_COMPUTE});
   cluster.wait_until_formed();
-  DataSetClient data_set(cluster);
+  DataSetClient data_set(cluster, /*copy_count=*/3);
   ASSERT_EQ(data_set.store_parts(kPartCount + 1).error_message(), "");
   data_set.import_parts();
   for (const int node_index : {0, 1, 2, 3}) {
@@ -304,6 +308,46 @@ TEST(DataSetTest, OnlyAnImportThatIsAbandonedForAWeekExpires) {
   completed.import_parts();
   cluster.get_loop().run_for(std::chrono::days(8));
   EXPECT_EQ(completed.list_copy_domains(0).size(), 3);
+}
+
+// Release 0.5.0 created registers of up to a whole message.
+TEST(DataSetTest, RegisterOfOverHalfAMessageChangesAndReachesALaggingHolder) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  DataSetClient data_set(cluster);
+  scenario.get_loop().run_for(5s);
+  scenario.get_node(2).crash(CrashKind::kProcess);
+  const pb::ClientRequest completion = data_set.make_request([](pb::DataSetRequest& request) {
+    request.mutable_complete()->set_description(std::string(kMaxMessageSizeBytes * 6 / 10, 'a'));
+  });
+  ASSERT_EQ(cluster.execute_request(completion).error_message(), "");
+  // The other two holders accept a further version, and neither learns that it is decided.
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    const pb::Vote vote = parse_envelope(message).vote();
+    return !vote.acceptor().has_accepted_value();
+  });
+  cluster.execute_request(scenario.get_node(0),
+                          data_set.make_request(&pb::DataSetRequest::mutable_open));
+  scenario.get_node(2).start();
+  scenario.get_loop().run_for(10s);
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_node(0).crash(CrashKind::kProcess);
+  EXPECT_EQ(cluster.execute_request(data_set.make_deletion()).error_message(), "");
+  EXPECT_TRUE(data_set.is_deleted());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(DataSetTest, DefaultCopiesSurviveAsManyLostDisksAsARecordOfAGrownCluster) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  DataSetClient data_set(cluster);
+  data_set.import_parts();
+  for (const auto& [node_count, copy_count] : {std::pair(7, 4), {17, 8}}) {
+    while (std::ssize(cluster.get_nodes()) < node_count) cluster.add_node();
+    scenario.get_loop().run_for(1min);
+    for (int index = 0; index < kPartCount; ++index)
+      EXPECT_EQ(data_set.list_copy_domains(index).size(), copy_count) << index;
+  }
 }
 
 }  // namespace

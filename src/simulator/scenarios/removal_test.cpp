@@ -561,7 +561,7 @@ TEST(ModeOrderTest, DelayedWriteDoesNotUndoALaterChange) {
 }
 
 // Separates the first `minority_count` nodes, which become a majority of their own roster by joins.
-void join_minority(Scenario& scenario, int minority_count) {
+void begin_minority_joins(Scenario& scenario, int minority_count) {
   SimulatedCluster& cluster = scenario.get_cluster();
   const int node_count = static_cast<int>(cluster.get_nodes().size());
   cluster.get_network().set_filter([=](const NetworkMessage& message) {
@@ -571,6 +571,10 @@ void join_minority(Scenario& scenario, int minority_count) {
     return is_in_majority(message.source_index) == is_in_majority(message.destination_index);
   });
   for (int count = 0; count < node_count - 2 * minority_count + 3; ++count) cluster.add_node();
+}
+
+void join_minority(Scenario& scenario, int minority_count) {
+  begin_minority_joins(scenario, minority_count);
   scenario.get_loop().run_for(30s);
 }
 
@@ -597,8 +601,7 @@ TEST(ModeOrderTest, MinorityThatNewNodesHaveJoinedRemovesNoNodeWhileTheOthersHav
   }
 }
 
-// tests/known_issues/test_mode_order.py runs this test, and expects it to fail.
-TEST(ModeOrderTest, DISABLED_MinorityThatNewNodesHaveJoinedUndoesNoLaterChange) {
+TEST(ModeOrderTest, MinorityThatNewNodesHaveJoinedUndoesNoLaterChange) {
   Scenario scenario({.node_count = 7});
   join_minority(scenario, /*minority_count=*/3);
   const auto set_mode = [&](int node_index, pb::NodeMode mode) {
@@ -612,6 +615,127 @@ TEST(ModeOrderTest, DISABLED_MinorityThatNewNodesHaveJoinedUndoesNoLaterChange) 
   end_isolation(scenario);
   const pb::NodeMode final_mode = get_cluster_status(scenario, 3).members(1).mode();
   EXPECT_EQ(final_mode, pb::NODE_MODE_ACTIVE);
+}
+
+TEST(ModeOrderTest, MinorityThatNewNodesJoinDuringARemovalWritesNoFence) {
+  Scenario scenario({.node_count = 7});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  SimulatedNetwork& network = cluster.get_network();
+  // The first rounds reach every node. The partition and the joins precede the check's answer.
+  bool is_checking = false;
+  network.set_filter([&](const NetworkMessage& message) {
+    if (parse_envelope(message).has_departure_query() && !std::exchange(is_checking, true)) {
+      network.set_link_fault(1, 0, {.message_delay = 900ms});
+      scenario.get_loop().schedule(0s, [&] { begin_minority_joins(scenario, 3); });
+      scenario.get_loop().schedule(800ms, [&] { network.clear_link_faults(); });
+    }
+    return true;
+  });
+  EXPECT_THAT(remove_nodes(scenario, {"n1"}), HasSubstr("too few of the earlier members"));
+  ASSERT_TRUE(is_checking);
+  scenario.get_loop().run_for(30s);
+  const pb::ClientRequest resume = make_mode_request("n1", pb::NODE_MODE_ACTIVE);
+  ASSERT_EQ(cluster.execute_request(scenario.get_node(3), resume).error_message(), "");
+  end_isolation(scenario);
+  EXPECT_TRUE(scenario.get_node(1).is_running());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(ModeOrderTest, MajorityInOneOfThreeDomainsUndoesNoChangeOfALaterRoster) {
+  const ReferenceSet references;
+  SimulatedCluster cluster(references, {.seed = 1});
+  for (const char* domain : {"b", "c", "a", "a", "a"}) cluster.add_node({.failure_domain = domain});
+  cluster.wait_until_formed();
+  cluster.get_loop().run_for(30s);
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    const auto is_in_large_domain = [](int index) { return index >= 2 && index < 5; };
+    return is_in_large_domain(message.source_index) ==
+           is_in_large_domain(message.destination_index);
+  });
+  for (int count = 0; count < 3; ++count) cluster.add_node({.failure_domain = "a"});
+  cluster.get_loop().run_for(30s);
+  const auto set_mode = [&](int node_index, pb::NodeMode mode) {
+    return cluster.execute_request(cluster.get_nodes()[node_index], make_mode_request("n4", mode))
+        .error_message();
+  };
+  const bool has_drained = set_mode(0, pb::NODE_MODE_DRAINING).empty();
+  const bool has_resumed = set_mode(2, pb::NODE_MODE_ACTIVE).empty();
+  EXPECT_FALSE(has_drained && has_resumed);
+}
+
+TEST(ModeOrderTest, NewDiskLetsNoDelayedDrainUndoALaterResume) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const pb::ClientRequest drain = add_expected_versions(
+      make_mode_request("n1", pb::NODE_MODE_DRAINING), get_cluster_status(scenario, 0));
+  int isolated_index = 0;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    return message.source_index != isolated_index && message.destination_index != isolated_index;
+  });
+  const pb::ClientRequest resume = make_mode_request("n1", pb::NODE_MODE_ACTIVE);
+  ASSERT_EQ(cluster.execute_request(scenario.get_node(1), resume).error_message(), "");
+  isolated_index = 1;
+  SimulatedNode& node = scenario.get_node(2);
+  node.crash(CrashKind::kProcess);
+  node.get_disk().restore_image({});
+  node.start();
+  scenario.get_loop().run_for(30s);
+  EXPECT_THAT(cluster.execute_request(scenario.get_node(0), drain).error_message(),
+              StartsWith(kUnchangedModePrefix));
+  end_isolation(scenario);
+  EXPECT_EQ(get_cluster_status(scenario, 0).members(1).mode(), pb::NODE_MODE_ACTIVE);
+}
+
+TEST(RemovalTest, TwelveOfFourteenNodesAreRemovedDuringACreation) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario({.node_count = 14, .has_input = true, .seed = seed});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    EventLoop& loop = scenario.get_loop();
+    std::vector<std::string> names;
+    for (int index = 2; index < 14; ++index) names.push_back(scenario.get_node(index).get_name());
+    loop.schedule(loop.get_random().draw_duration(0ms, 50ms), [&] {
+      cluster.send_request(scenario.get_node(0), make_removal_request(names), [](const auto&) {});
+    });
+    loop.schedule(loop.get_random().draw_duration(0ms, 50ms), [&] {
+      cluster.retry_request(make_submit_request("scenario", scenario.get_job()),
+                            [](const auto&) {});
+    });
+    loop.run_for(1s);
+    wait_until_removed(scenario, names);
+    wait_for_outcomes(cluster, /*timeout_scale=*/1);
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+// tests/known_issues/test_recovery_limits.py runs this test, and expects it to fail.
+TEST(RemovalTest, DISABLED_InterruptedSubmissionSurvivesTheRemovalOfMostOfItsHolders) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value() || message.destination_index == 1;
+  });
+  const pb::ClientRequest submission = make_submit_request("scenario", scenario.get_job());
+  ASSERT_FALSE(cluster.execute_request(scenario.get_node(0), submission).has_run());
+  wait_until_removed(scenario, {"n2", "n3", "n4"});
+  ASSERT_TRUE(cluster.execute_request(submission).has_run());
+  EXPECT_EQ(cluster.wait_for_outcome(compute_run_id("scenario"), 1h).run().failure().code(), "");
+}
+
+TEST(RemovalTest, SubmissionProposesNoHoldersThatWereRemovedWhileItStoredItsInputs) {
+  Scenario scenario({.has_input = true});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int index = 1; index < 5; ++index)
+    cluster.get_network().set_link_fault(0, index, {.blob_delay = 2s});
+  const pb::ClientRequest submission = make_submit_request("scenario", scenario.get_job());
+  cluster.send_request(scenario.get_node(0), submission, [](const auto&) {});
+  scenario.get_loop().run_for(100ms);
+  ASSERT_EQ(remove_nodes(scenario, {"n2", "n3", "n4"}), "");
+  scenario.get_loop().run_for(30s);
+  cluster.get_network().clear_link_faults();
+  cluster.execute_request(submission);
+  EXPECT_EQ(cluster.wait_for_outcome(compute_run_id("scenario"), 1h).run().state(),
+            pb::RUN_STATE_COMPLETE);
 }
 
 }  // namespace

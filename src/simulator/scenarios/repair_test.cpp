@@ -392,5 +392,37 @@ TEST_P(LongRecomputationTest, ReplayTakesNoLongerThanTheRun) {
 
 INSTANTIATE_TEST_SUITE_P(Repair, LongRecomputationTest, testing::Values(211, 500, 3000));
 
+TEST(RepairTest, SmallStateIsSentOnceOverALinkOnWhichItOutlastsManyCalls) {
+  RepairScenario scenario({.node_count = 7, .problem = {.step_count = 100, .slice_count = 1}});
+  const pb::Blob& output = scenario.status.slices(0).certificate().output();
+  const int node_index = scenario.find_copies(output).front();
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  network.set_conditions({.blob_byte_duration_s = 40.0 / static_cast<double>(output.size_bytes())});
+  std::set<int> recipient_indexes;
+  network.set_observer([&](const NetworkMessage& message) {
+    if (parse_envelope(message).blob_request().digest() == output.digest())
+      recipient_indexes.insert(message.source_index);
+  });
+  scenario.get_node(node_index).crash(CrashKind::kProcess);
+  scenario.get_loop().run_for(10min);
+  EXPECT_EQ(scenario.find_copies(output).size(), 3);
+  EXPECT_EQ(recipient_indexes.size(), 1);
+}
+
+// tests/known_issues/test_recovery_limits.py runs this test, and expects it to fail.
+TEST(RepairTest, DISABLED_LastStartStateOfACompleteRunIsNotReplayedFromTheFirstSlice) {
+  RepairScenario scenario({.problem = {.step_count = 6400, .slice_count = 64}});
+  const pb::Blob& start_state = scenario.status.slices().rbegin()->certificate().start_state();
+  int first_index = 63;
+  scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_slice_pull()) first_index = std::min(first_index, envelope.slice_index());
+  });
+  for (const int index : scenario.find_copies(start_state))
+    scenario.get_node(index).crash(CrashKind::kProcess);
+  scenario.fetch_with_failover(start_state, 1h);
+  EXPECT_GT(first_index, 16);
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -29,6 +29,10 @@ bool inject_write_fault(int descriptor) {
   return inject_fault(&DiskFaults::should_fail_write, descriptor, &DiskFaults::write_error_number);
 }
 
+bool inject_read_fault(int descriptor) {
+  return inject_fault(&DiskFaults::should_fail_read, descriptor, &DiskFaults::read_error_number);
+}
+
 }  // namespace
 
 ScopedDiskFaults::ScopedDiskFaults(DiskFaults faults) {
@@ -58,6 +62,7 @@ decltype(fsync) __real_fsync;
 decltype(fdatasync) __real_fdatasync;
 decltype(write) __real_write;
 decltype(pwrite64) __real_pwrite64;
+decltype(pread64) __real_pread64;
 
 int __wrap_fsync(int descriptor) {
   return parareal::inject_sync_fault(descriptor) ? -1 : __real_fsync(descriptor);
@@ -74,6 +79,11 @@ ssize_t __wrap_write(int descriptor, const void* data, size_t size) {
 ssize_t __wrap_pwrite64(int descriptor, const void* data, size_t size, off64_t offset) {
   if (parareal::inject_write_fault(descriptor)) return -1;
   return __real_pwrite64(descriptor, data, size, offset);
+}
+
+ssize_t __wrap_pread64(int descriptor, void* data, size_t size, off64_t offset) {
+  if (parareal::inject_read_fault(descriptor)) return -1;
+  return __real_pread64(descriptor, data, size, offset);
 }
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)

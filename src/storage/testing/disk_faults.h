@@ -13,6 +13,8 @@ struct DiskFaults {
   std::function<bool(int descriptor)> should_fail_write = nullptr;
   int sync_error_number = EIO;
   int write_error_number = ENOSPC;
+  std::function<bool(int descriptor)> should_fail_read = nullptr;  // Only pread64.
+  int read_error_number = EIO;
 };
 
 // The faults apply while this object exists.
