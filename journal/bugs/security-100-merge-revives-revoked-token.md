@@ -11,3 +11,6 @@
 **Still open.** A restore without `--merge` has no disk that knows a later revocation. Revoking all tokens at every restore would lock out all analysts and scrapers, so the report lists the valid ones instead.
 
 **Tests.** `RecoveryPlanTest.MergeKeepsOrReportsEverythingOfTwoDescendantsOfABackup`, `tests/cluster/test_restore_and_merge.py`.
+
+No rule can do better: the backup has the same bytes whether or not the token was revoked afterwards. A file of revocations that the restore spares would be lost with the disks, which is when restores are made, and
+`--merge` already covers the disks that survive. `test_token_that_was_revoked_after_a_backup_stays_revoked` is expected to fail.

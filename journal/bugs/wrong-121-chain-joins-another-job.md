@@ -17,3 +17,15 @@ new ID would deliver it twice, and give an ensemble two members with one index.
 **Cost.** `--chain` was refused for a continuation of an inner slice with a modified state, until the fix of promise-244.
 
 **Tests.** `RecoveryPlanTest.MergeKeepsOrReportsEverythingOfTwoDescendantsOfABackup`, `tests/cluster/test_restore_and_merge.py`.
+
+## What remains
+
+A continuation with a changed initial state stores nothing of its predecessor but the ID, and a tombstone of release 0.5.0 names no submission. Its bytes are therefore the same
+whichever of two jobs it continued, and only the order of the submissions is left. That decides nothing if the original accepted runs after the restore, or once 0.5.0 has merged the two.
+
+| Rejected | Because |
+|---|---|
+| Unlinking whenever the evidence is missing | That breaks the true chains of every plain restore (promise-242). |
+| Refusing `--chain` for any predecessor that is newer than its continuation | An equal job that was submitted again after a restore is newer too, as is any run of a node with a fast clock. |
+
+`test_merge_links_no_changed_state_to_another_job` is expected to fail.

@@ -32,14 +32,16 @@ std::vector<ClusterId> list_stored_cluster_ids(const std::filesystem::path& data
   return ids;
 }
 
-Result<ClusterId> resolve_cluster_id(const DaemonConfig& config, const StoredState& stored_state) {
+Result<void> check_recovery_marker(const std::filesystem::path& data_directory) {
   std::error_code ignored_error;
-  if (std::filesystem::exists(config.data_directory / kRecoveryMarkerFileName, ignored_error)) {
-    return make_error(ErrorCode::kConflict,
-                      "data_directory={} has the file {}, so it is a backup; run `parareal cluster "
-                      "recover` first",
-                      config.data_directory.string(), kRecoveryMarkerFileName);
-  }
+  if (!std::filesystem::exists(data_directory / kRecoveryMarkerFileName, ignored_error)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "data_directory={} has the file {}, so it is a backup; run `parareal cluster "
+                    "recover` first",
+                    data_directory.string(), kRecoveryMarkerFileName);
+}
+
+Result<ClusterId> resolve_cluster_id(const DaemonConfig& config, const StoredState& stored_state) {
   const auto stored_ids = list_stored_cluster_ids(config.data_directory, stored_state);
   if (config.node.role == pb::NODE_ROLE_COMPUTE) {
     if (stored_ids.empty() && !has_cluster_rows(stored_state.metadata))

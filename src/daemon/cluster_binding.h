@@ -17,6 +17,9 @@ Result<void> write_cluster_id_file(const std::filesystem::path& data_directory,
 std::vector<ClusterId> list_stored_cluster_ids(const std::filesystem::path& data_directory,
                                                const StoredState& stored_state);
 
+// Fails for a backup. It precedes the opening of the metadata, which migrates an earlier format.
+Result<void> check_recovery_marker(const std::filesystem::path& data_directory);
+
 // Returns the configured ID. A configuration of format 4 or earlier has none, and stands for the
 // cluster of the node's files. Fails with kInvalidArgument if those name none either, and with
 // kConflict if the data directory may be another cluster's. A compute node needs no ID, and

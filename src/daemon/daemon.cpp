@@ -96,6 +96,10 @@ class Daemon {
     RETURN_IF_ERROR(store_result(read_token(config_.token_file), token));
     RETURN_IF_ERROR(
         store_result(TlsContext::create(config_.certificate_file, config_.key_file), tls_context_));
+    if (const Result<void> marker = check_recovery_marker(config_.data_directory); !marker) {
+      retire_node(marker.error().message);
+      return {};
+    }
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
     RETURN_IF_ERROR(load_member_list(stored_state));

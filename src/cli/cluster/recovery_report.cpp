@@ -37,6 +37,9 @@ json make_run_report(const RecoveredRun& run) {
           {"has_other_job", run.has_other_job},
           {"has_merged_control", run.has_merged_control},
           {"has_lost_predecessor", run.has_lost_predecessor},
+          {"has_lost_retry_source", run.has_lost_retry_source},
+          {"new_ensemble_id",
+           run.has_other_ensemble ? json(run.value.definition().ensemble().ensemble_id()) : json()},
           {"damaged_data_set_ids", run.damaged_data_set_ids}};
 }
 
@@ -115,6 +118,12 @@ std::vector<std::string> list_findings(const json& run) {
     findings.emplace_back("it has another cluster's hold or longer retention");
   if (run.at("has_lost_predecessor"))
     findings.emplace_back("the run that it continues was left out");
+  if (run.at("has_lost_retry_source"))
+    findings.emplace_back("the run that it retries was left out");
+  if (const json& id = run.at("new_ensemble_id"); !id.is_null()) {
+    findings.push_back(fmt::format("another ensemble has its ensemble's ID, so it is now in {}",
+                                   id.get<std::string>()));
+  }
   for (const std::string id : run.at("damaged_data_set_ids"))
     findings.push_back(fmt::format("its data set {} is lost or damaged", id));
   return findings;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/data_set_limits.h"
-#include "protocol/record/register_changes.h"
 #include "protocol/requests/data_set_names.h"
 
 namespace parareal {
@@ -28,15 +27,6 @@ int find_generation(const pb::Register& value, int max_generation) {
     ++generation;
   }
   return generation;
-}
-
-void delete_record(RecoveredRun& record) {
-  record.other_versions.push_back({record.source_rank, record.value});
-  record.has_dropped_record = true;
-  set_deleted(record.value, record.value.finished_at_ms());
-  record.value.mutable_summary()->set_deleted_submitted_at_ms(
-      record.value.definition().submitted_at_ms());
-  record.value.clear_definition();
 }
 
 // One cluster has two records of a name only if release 0.5.0 has merged it. The name then means

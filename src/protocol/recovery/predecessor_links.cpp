@@ -2,17 +2,11 @@
 
 #include <algorithm>
 
-#include "common/run_id.h"
 #include "protocol/record/job_identity.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
-
-// The prefix is invalid UTF-8, so no client's request ID has it.
-std::string compute_replacement_id(const std::string& predecessor_run_id) {
-  return compute_run_id("\xff/replaced/" + predecessor_run_id);
-}
 
 // Whether `predecessor` has the states of the run that had its ID in the cluster of `source_rank`.
 bool is_link_intact(const pb::RunDefinition& definition, int source_rank,
@@ -39,12 +33,6 @@ bool is_link_intact(const pb::RunDefinition& definition, int source_rank,
          get_submission_time_ms(version->value) == 0 &&
          (!has_continued_slice || definition.job().has_other_initial_state()) &&
          get_submission_time_ms(predecessor.value) <= definition.submitted_at_ms();
-}
-
-// Null unless the run has a record.
-const RecoveredRun* find_run(const RecoveredRuns& runs, const std::string& run_id) {
-  const auto run = runs.find(run_id);
-  return run != runs.end() && run->second.value.has_definition() ? &run->second : nullptr;
 }
 
 // Another cluster's version of the run still has the ID that an earlier merge has replaced.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/run_id.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/runs/run_directory.h"
@@ -12,10 +13,15 @@ namespace {
 
 enum class JobRelation { kDifferent, kSame, kSameIfPredecessorsAre };
 
-// Omits the IDs that an earlier recovery may have replaced.
+// Omits the ensemble, which identifies no job, and what an earlier recovery may have replaced.
 uint64_t compute_job_hash(pb::RunDefinition definition) {
-  definition.mutable_job()->clear_data_set_ids();
-  definition.mutable_job()->clear_predecessor_run_id();
+  pb::Job& job = *definition.mutable_job();
+  job.clear_data_set_ids();
+  job.clear_predecessor_run_id();
+  job.clear_ensemble();
+  job.mutable_retry_source()->clear_run_id();
+  job.mutable_retry_source()->clear_definition_hash();
+  job.mutable_retry_source()->clear_reused_slice_count();
   return compute_definition_hash(definition);
 }
 
@@ -59,6 +65,13 @@ JobRelation compare_provisional_jobs(const pb::RunDefinition& first,
              : JobRelation::kDifferent;
 }
 
+}  // namespace
+
+// The prefix is invalid UTF-8, so no client's request ID has it.
+std::string compute_replacement_id(const std::string& id) {
+  return compute_run_id("\xff/replaced/" + id);
+}
+
 std::optional<pb::Register> find_register(const std::string& run_id, int source_rank,
                                           const EvidenceById& all_evidence) {
   const auto evidence = all_evidence.find(run_id);
@@ -66,8 +79,6 @@ std::optional<pb::Register> find_register(const std::string& run_id, int source_
     return std::nullopt;
   return merge_cluster_view(evidence->second.at(source_rank)).value;
 }
-
-}  // namespace
 
 bool is_same_record(const SourceDefinition& first, const SourceDefinition& second,
                     const EvidenceById& all_evidence) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "protocol/recovery/cluster_view.h"
@@ -15,6 +16,13 @@ struct SourceDefinition {
   int source_rank;
   const pb::RunDefinition* definition;
 };
+
+// What a merge writes instead of a run's or an ensemble's ID that means something else now.
+std::string compute_replacement_id(const std::string& id);
+
+// Empty if no disk of that cluster knows the ID.
+std::optional<pb::Register> find_register(const std::string& run_id, int source_rank,
+                                          const EvidenceById& all_evidence);
 
 // Whether both are versions of one run, data set or token, or have equal jobs or contents. A queued
 // continuation names its initial state only by its predecessor's ID, which `all_evidence` resolves.

@@ -12,7 +12,9 @@
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/record_state.h"
 #include "protocol/recovery/data_set_merge.h"
+#include "protocol/recovery/ensemble_merge.h"
 #include "protocol/recovery/predecessor_links.h"
+#include "protocol/recovery/retry_links.h"
 #include "protocol/slices/saved_blobs.h"
 #include "protocol/slices/slice.h"
 #include "protocol/slices/slice_replicator.h"
@@ -166,7 +168,9 @@ RecoveredRuns merge_runs(const std::vector<SourceCluster>& clusters, int64_t wal
   for (const auto& [run_id, evidence] : evidence_by_run_id)
     runs[run_id] = merge_run(evidence, wall_time_ms, evidence_by_run_id);
   merge_data_sets(runs);
+  separate_ensembles(evidence_by_run_id, runs);
   check_predecessor_links(evidence_by_run_id, runs);
+  check_retry_links(evidence_by_run_id, runs);
   return runs;
 }
 

@@ -13,9 +13,11 @@
 #include "protocol/blobs/stored_pins.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/membership/run_control.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/requests/data_set_names.h"
+#include "protocol/runs/run_directory.h"
 #include "protocol/slices/slice.h"
 #include "scheme/model/model_instance.h"
 
@@ -33,6 +35,11 @@ using Record = pb::DirectoryInventory::Record;
 const pb::Register& get_register(const Record& record) { return record.stored().decided(); }
 const pb::Job& get_job(const pb::Register& value) { return value.definition().job(); }
 const pb::DataSet& get_data_set(const pb::Register& value) { return value.definition().data_set(); }
+
+std::string get_ensemble_id(const Record& record) {
+  const pb::EnsembleMember* member = find_ensemble_member(get_register(record).definition());
+  return member ? member->ensemble_id() : "";
+}
 
 // Stands for the serial solve.
 Digest compute_output(const pb::Problem& problem, int slice_index) {
@@ -110,7 +117,44 @@ class History {
     return problem;
   }
 
+  // Submits some members of an ensemble whose jobs have `variant` as their tolerance, with retries.
+  void submit_members(int variant) {
+    for (int index = 0; index < kRequestIdCount; ++index) {
+      std::string run_id = compute_run_id(fmt::format("member/{}", index));
+      if (records_.contains(run_id) || world_->draw_index(4) == 0) continue;
+      ++world_->time_ms;
+      submit_run(run_id);
+      pb::Register* value = records_[run_id].mutable_stored()->mutable_decided();
+      pb::Job job = get_job(*value);
+      job.mutable_ensemble()->set_ensemble_id("ensemble");
+      job.mutable_ensemble()->set_member_index(index);
+      job.mutable_problem()->set_tolerance(variant);
+      *value->mutable_definition()->mutable_job() = job;
+      for (int count = world_->draw_index(3); count > 0; --count) {
+        set_outcome(*value, pb::RUN_STATE_CANCELLED, world_->time_ms++);
+        pb::RetrySource& retry = *job.mutable_retry_source();
+        retry.set_run_id(run_id);
+        retry.set_definition_hash(compute_definition_hash(value->definition()));
+        retry.set_retry_count(retry.retry_count() + 1);
+        run_id = compute_run_id(format_retry_request_id(run_id));
+        value = &create_record(run_id);
+        *value->mutable_definition()->mutable_job() = job;
+        world_->predecessors_by_submission[world_->time_ms] =
+            world_->predecessors_by_submission[world_->time_ms - 1];
+      }
+    }
+  }
+
   void delete_run(const std::string& run_id) { delete_record(records_.at(run_id)); }
+
+  // As for a perturbation, after which the digests of the states need not be equal.
+  void mark_initial_states_changed() {
+    for (auto& [id, record] : records_) {
+      pb::Register& value = *record.mutable_stored()->mutable_decided();
+      if (!get_initial_state_digest(get_job(value).problem()).empty())
+        value.mutable_definition()->mutable_job()->set_has_other_initial_state(true);
+    }
+  }
 
   // Gives the tombstones the fields of release 0.5.0.
   void clear_deleted_submissions() {
@@ -528,6 +572,116 @@ TEST(RecoveryPlanTest, MergeAfterTheDeletionOfOtherJobsRestoresEveryLink) {
     }
   }
   EXPECT_GT(restored_link_count, kSeedCount / 100);
+}
+
+// Returns how many retries have a source.
+int check_retries_and_members(const History& history, int variant) {
+  int retry_count = 0;
+  for (const auto& [run_id, record] : history.get_records()) {
+    const pb::Job& job = get_job(get_register(record));
+    if (get_ensemble_id(record) == "ensemble") {
+      EXPECT_EQ(job.problem().tolerance(), variant);
+    }
+    const auto source = history.get_records().find(job.retry_source().run_id());
+    if (source == history.get_records().end()) continue;
+    ++retry_count;
+    const pb::RunDefinition& definition = get_register(source->second).definition();
+    EXPECT_EQ(job.problem().SerializeAsString(), definition.job().problem().SerializeAsString());
+    EXPECT_EQ(job.retry_source().definition_hash(), compute_definition_hash(definition));
+  }
+  return retry_count;
+}
+
+TEST(RecoveryPlanTest, MergeJoinsNoRetryOrMemberToAnotherJob) {
+  int separated_count = 0;
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world{std::mt19937_64(seed)};
+    History original(world);
+    original.apply_operations(16);
+    History restored = original;
+    restored.recover();
+    for (History* history : {&original, &restored}) {
+      history->apply_operations(16);
+      history->submit_members(/*variant=*/history == &original);
+    }
+    const Merge merge(world, restored, original);
+    const auto has_common_member = [](const RecoveredRun& run) {
+      return run.has_other_job && get_job(run.value).has_ensemble();
+    };
+    if (std::ranges::none_of(merge.get_plan().runs, has_common_member)) continue;
+    int expected_retry_count = 0;
+    for (const RecoveredRun& run : merge.get_plan().runs) {
+      separated_count += run.has_lost_retry_source && run.has_other_ensemble;
+      expected_retry_count += get_job(run.value).has_retry_source() && !run.has_lost_retry_source;
+      EXPECT_FALSE(run.has_lost_retry_source &&
+                   !restored.get_records().contains(get_job(get_register(original.get_records().at(
+                                                                run.value.summary().run_id())))
+                                                        .retry_source()
+                                                        .run_id()));
+    }
+    EXPECT_EQ(check_retries_and_members(merge.get_result(), /*variant=*/0), expected_retry_count);
+    const Merge repetition(world, merge.get_result(), original);
+    EXPECT_EQ(check_retries_and_members(repetition.get_result(), /*variant=*/0),
+              expected_retry_count);
+
+    // Without the restored cluster's members, a further merge returns the original ensemble.
+    History members = merge.get_result();
+    for (const auto& [run_id, record] : restored.get_records()) {
+      if (get_job(get_register(record)).has_ensemble()) members.delete_run(run_id);
+    }
+    const History result = Merge(world, members, original).get_result();
+    for (const auto& [run_id, record] : original.get_records()) {
+      const pb::Job& job = get_job(get_register(record));
+      if (!job.has_ensemble()) continue;
+      const pb::Job& merged_job = get_job(get_register(result.get_records().at(run_id)));
+      EXPECT_EQ(get_ensemble_id(result.get_records().at(run_id)), "ensemble");
+      EXPECT_EQ(merged_job.retry_source().run_id(), job.retry_source().run_id());
+    }
+  }
+  EXPECT_GT(separated_count, kSeedCount / 20);
+}
+
+TEST(RecoveryPlanTest, RevocationsOfAMergeSurviveTheRestoreOfAnyEarlierBackup) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world{std::mt19937_64(seed)};
+    History original(world);
+    original.apply_operations(16);
+    History restored = original;
+    restored.recover();
+    std::vector<History> backups;
+    for (History* history : {&original, &restored, &original, &restored}) {
+      history->apply_operations(32);
+      backups.push_back(*history);
+    }
+    const History merged = Merge(world, restored, original).get_result();
+    for (History& backup : backups) {
+      backup.recover();
+      const Merge merge(world, backup, merged);
+      for (const RecoveredRun& run : merge.get_plan().runs) {
+        const pb::DataSet& data_set = get_data_set(run.value);
+        EXPECT_FALSE(data_set.has_access_token() &&
+                     world.revoked_secrets.contains(data_set.access_token().secret_digest()));
+      }
+    }
+  }
+}
+
+// tests/known_issues/test_recovery_limits.py runs this test, and expects it to fail.
+TEST(RecoveryPlanTest, DISABLED_TombstoneWithoutASubmissionLinksNoChangedStateToAnotherJob) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world{std::mt19937_64(seed)};
+    History original(world);
+    History restored = original;
+    restored.recover();
+    restored.apply_operations(32);
+    original.apply_operations(96);
+    original.mark_initial_states_changed();
+    original.clear_deleted_submissions();
+    Merge(world, restored, original).check_result();
+  }
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "protocol/membership/run_control.h"
+#include "protocol/record/data_set_record.h"
 #include "protocol/record/record_election.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
@@ -42,6 +43,35 @@ bool is_token(const ClusterView& view) {
   return view.value.definition().data_set().has_access_token();
 }
 
+uint64_t compute_token_import_id(const pb::Register& value) {
+  return compute_import_id(value.definition().data_set().access_token());
+}
+
+// The secrets that any cluster has revoked under the ID, or that an earlier merge has left out.
+std::set<uint64_t> list_revoked_import_ids(const std::vector<ClusterView>& views) {
+  std::set<uint64_t> import_ids;
+  for (const ClusterView& view : views) {
+    for (const pb::RunSummary* summary : {&view.value.summary(), &view.published})
+      import_ids.insert(summary->revoked_import_ids().begin(), summary->revoked_import_ids().end());
+    if (view.tombstone && view.tombstone->is_data_set())
+      import_ids.insert(view.tombstone->deleted_import_id());
+  }
+  return import_ids;
+}
+
+// An ID has one register, which must remember the end of every secret but its own.
+void record_revocations(const std::vector<ClusterView>& views, pb::Register& value) {
+  if (value.has_definition() && !value.definition().data_set().has_access_token()) return;
+  std::set<uint64_t> import_ids = list_revoked_import_ids(views);
+  for (const ClusterView& view : views) {
+    if (is_token(view)) import_ids.insert(compute_token_import_id(view.value));
+  }
+  pb::RunSummary& summary = *value.mutable_summary();
+  if (value.has_definition()) import_ids.erase(compute_token_import_id(value));
+  if (summary.is_deleted()) import_ids.erase(summary.deleted_import_id());
+  summary.mutable_revoked_import_ids()->Assign(import_ids.begin(), import_ids.end());
+}
+
 // The views with a deletion, except those that a restore has undone. A revocation is never undone,
 // and without its record, a data set may be a token.
 Views list_deletions(const std::vector<ClusterView>& views) {
@@ -66,10 +96,7 @@ bool is_deleted_by(const ClusterView& view, const ClusterView& deletion) {
   if (&view == &deletion) return true;
   if (is_token(view)) {
     // Only the revocation of another secret by a later cluster leaves the token valid.
-    const uint64_t revoked_import_id = deletion.tombstone->deleted_import_id();
-    return revoked_import_id == 0 || deletion.cluster->rank < view.cluster->rank ||
-           revoked_import_id ==
-               compute_import_id(view.value.definition().data_set().access_token());
+    return deletion.cluster->rank < view.cluster->rank;
   }
   // The deletion may be an expiry that the other cluster's `update` has postponed.
   const pb::Job& job = view.value.definition().job();
@@ -101,13 +128,6 @@ std::optional<int> find_final_saved_count(const ClusterView& view) {
       return summary->final_saved_count();
   }
   return std::nullopt;
-}
-
-int count_saved_slices(const RecoveredRun& run) {
-  int saved_count = 0;
-  for (const pb::SavedSlice& slice : run.slices)
-    saved_count += slice.certificate().slice_index() == saved_count;
-  return saved_count;
 }
 
 // Returns how many of the slices any cluster may have reported to its clients.
@@ -160,6 +180,11 @@ void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, Recovered
     set_outcome(run.value, published_state, wall_time_ms);
   } else {
     run.is_reopened = had_ended;
+    // The queue has given its slots to other runs.
+    if (had_ended) {
+      summary.set_awaits_start(run.slices.empty());
+      summary.set_awaits_resume(!run.slices.empty());
+    }
   }
 }
 
@@ -179,7 +204,7 @@ void merge_control(const pb::RunSummary& other, RecoveredRun& run) {
 
 // The record of a referencing run may be on none of the given disks.
 void merge_data_set(const pb::DataSet& other, pb::DataSet& data_set) {
-  data_set.set_copy_count(std::max(data_set.copy_count(), other.copy_count()));
+  data_set.set_copy_count(merge_copy_counts(data_set.copy_count(), other.copy_count()));
   std::set<std::string> run_ids;
   for (const pb::DataSetReference& reference : data_set.references())
     run_ids.insert(reference.run_id());
@@ -279,7 +304,13 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all
     version = std::max({version, view.value.summary().version(), view.published.version()});
   }
   const Views deletions = list_deletions(views);
+  const std::set<uint64_t> revoked_ids = list_revoked_import_ids(views);
   const auto is_deleted = [&](const ClusterView& view) {
+    // A revocation by release 0.5.0 or earlier names no secret.
+    if (is_token(view) &&
+        (revoked_ids.contains(0) || revoked_ids.contains(compute_token_import_id(view.value)))) {
+      return true;
+    }
     return std::ranges::any_of(
         deletions, [&](const ClusterView* deletion) { return is_deleted_by(view, *deletion); });
   };
@@ -291,6 +322,9 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all
   RecoveredRun run;
   if (!kept_views.empty()) {
     merge_kept_views(evidence, views, kept_views, all_evidence, wall_time_ms, run);
+    run.has_other_job |= std::ranges::any_of(views, [&](const ClusterView& view) {
+      return is_token(view) && !view.tombstone && is_deleted(view);
+    });
   } else if (!deletions.empty()) {
     *run.value.mutable_summary() = *deletions.front()->tombstone;
     run.source_rank = deletions.front()->cluster->rank;
@@ -300,7 +334,10 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all
   } else {
     run.value = views.front().value;
     run.source_rank = views.front().cluster->rank;
+    // Every secret that has a record is among the revoked ones.
+    if (run.value.has_definition()) delete_record(run);
   }
+  record_revocations(views, run.value);
   run.value.mutable_summary()->set_version(version + 1);
   for (const ClusterView& view : views) {
     if (kept_views.empty() ? view.value.has_definition() : view.cluster->rank != run.source_rank)
@@ -311,6 +348,27 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all
 }
 
 }  // namespace
+
+const RecoveredRun* find_run(const RecoveredRuns& runs, const std::string& run_id) {
+  const auto run = runs.find(run_id);
+  return run != runs.end() && run->second.value.has_definition() ? &run->second : nullptr;
+}
+
+int count_saved_slices(const RecoveredRun& run) {
+  int saved_count = 0;
+  for (const pb::SavedSlice& slice : run.slices)
+    saved_count += slice.certificate().slice_index() == saved_count;
+  return saved_count;
+}
+
+void delete_record(RecoveredRun& record) {
+  record.other_versions.push_back({record.source_rank, record.value});
+  record.has_dropped_record = true;
+  set_deleted(record.value, record.value.finished_at_ms());
+  record.value.mutable_summary()->set_deleted_submitted_at_ms(
+      record.value.definition().submitted_at_ms());
+  record.value.clear_definition();
+}
 
 RecoveredRun merge_run(const RunEvidence& given_evidence, int64_t wall_time_ms,
                        const EvidenceById& all_evidence) {

@@ -8,13 +8,7 @@ import xarray
 from support import faults
 from support.data_sets import import_forcing, list_data_sets, write_forced_job, write_forcing
 from support.harness import Client
-from support.scenarios import (
-    HEARTBEAT_OPTIONS,
-    SLEEPING_JOB,
-    assert_promise,
-    known_issue,
-    submit_to_node,
-)
+from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, submit_to_node
 
 NODE_COUNT = 2
 
@@ -59,7 +53,6 @@ def cancel_forced_run(cluster, directory):
     return submit_and_cancel(cluster, write_forced_job(directory, {"data_set": "forcing"}, **keys))
 
 
-@known_issue("promise-340")
 def test_retry_is_repeatable_after_its_data_set_is_renamed(start_cluster, tmp_path):
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
     backup_directory = make_backup(cluster, tmp_path / "backup")
@@ -70,10 +63,9 @@ def test_retry_is_repeatable_after_its_data_set_is_renamed(start_cluster, tmp_pa
     import_forcing(cluster, tmp_path)
     merge_directories(cluster, replaced_directories)
     process = cluster.run("retry", run_id, exit_code=None)
-    assert_promise(process.stdout.split() == retry_ids, process.stderr)
+    assert process.stdout.split() == retry_ids, process.stderr
 
 
-@known_issue("security-341")
 def test_revocation_of_a_replaced_secret_survives_a_second_restore(start_cluster, tmp_path):
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
     first_backup_directory = make_backup(cluster, tmp_path / "first")
@@ -86,10 +78,9 @@ def test_revocation_of_a_replaced_secret_survives_a_second_restore(start_cluster
     merge_directories(cluster, restore_backup(cluster, second_backup_directory))
     (tmp_path / "revoked/client.toml").write_text(cluster.config_path.read_text())
     process = Client(tmp_path / "revoked/client.toml").run("token", "show", exit_code=None)
-    assert_promise("revoked" in process.stderr, process.stdout)
+    assert "revoked" in process.stderr, process.stdout
 
 
-@known_issue("wrong-342")
 def test_ensemble_omits_the_retry_of_another_job(start_cluster, make_job, tmp_path):
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
 
@@ -119,10 +110,9 @@ def test_ensemble_omits_the_retry_of_another_job(start_cluster, make_job, tmp_pa
     expected_temperature = fetch_temperature(tmp_path / "before.nc")
     merge_directories(cluster, replaced_directories)
     difference = abs(fetch_temperature(tmp_path / "after.nc") - expected_temperature).max()
-    assert_promise(difference == 0, f"the member's temperature differs by {difference} K")
+    assert difference == 0, f"the member's temperature differs by {difference} K"
 
 
-@known_issue("wrong-343")
 def test_retry_of_a_queued_continuation_has_its_job(start_cluster, make_job, tmp_path):
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
     first_id = submit_to_node(cluster, 0, SLEEPING_JOB)
@@ -137,12 +127,11 @@ def test_retry_of_a_queued_continuation_has_its_job(start_cluster, make_job, tmp
     replaced_directories = restore_backup(cluster, backup_directory)
     assert cancel_continuation(160) == run_id
     merge_directories(cluster, replaced_directories)
-    retry_ids = cluster.run("retry", run_id, exit_code=None).stdout.split()
-    step_counts = [cluster.read_json("status", retry_id)["step_count"] for retry_id in retry_ids]
-    assert_promise(set(step_counts) <= {160}, step_counts)
+    assert "which is no retry of" in cluster.run("retry", run_id, exit_code=2).stderr
+    retry_id = cluster.run("retry", run_id, "--request-id", "second").stdout.split()[0]
+    assert cluster.read_json("status", retry_id)["step_count"] == 160
 
 
-@known_issue("promise-344")
 def test_retry_uses_the_repeated_import_of_a_lost_data_set(start_cluster, tmp_path):
     cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
     run_id = cancel_forced_run(cluster, tmp_path)
@@ -156,4 +145,4 @@ def test_retry_uses_the_repeated_import_of_a_lost_data_set(start_cluster, tmp_pa
     cluster.start_nodes()
     import_forcing(cluster, tmp_path)
     process = cluster.run("retry", run_id, exit_code=None)
-    assert_promise(process.returncode == 0, process.stderr)
+    assert process.returncode == 0, process.stderr

@@ -7,16 +7,9 @@ import tarfile
 from support import faults
 from support.harness import REPOSITORY, Cluster, poll_until, wait_until
 from support.run_records import restart_with_keys
-from support.scenarios import (
-    HEARTBEAT_OPTIONS,
-    SLEEPING_JOB,
-    assert_promise,
-    known_issue,
-    submit_to_node,
-)
+from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, submit_to_node
 
 
-@known_issue("promise-213")
 def test_reopened_runs_return_to_the_queue(start_cluster, tmp_path):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     restart_with_keys(cluster, max_started_runs=1)
@@ -36,10 +29,10 @@ def test_reopened_runs_return_to_the_queue(start_cluster, tmp_path):
     cluster.stop_nodes()
     cluster.recover("--merge", *retired_directories)
     cluster.start_nodes()
-    assert_promise(not poll_until(lambda: count_states()["running"] > 2, 5), count_states())
+    wait_until(lambda: count_states()["running"] > 0)
+    assert not poll_until(lambda: count_states()["running"] > 2, 2), count_states()
 
 
-@known_issue("promise-214")
 def test_refused_backup_is_not_migrated(start_cluster, tmp_path):
     with tarfile.open(REPOSITORY / "tests/upgrade/releases/0.4.0.tar.xz") as archive:
         archive.extractall(tmp_path)
@@ -55,4 +48,4 @@ def test_refused_backup_is_not_migrated(start_cluster, tmp_path):
     stored_version = read_format_version()
     assert cluster.start_node(0).wait(60) != 0
     assert "needs_recovery" in cluster.read_log(0)
-    assert_promise(read_format_version() == stored_version, read_format_version())
+    assert read_format_version() == stored_version, read_format_version()

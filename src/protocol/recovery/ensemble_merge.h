@@ -1,0 +1,13 @@
+// Keeps a merge from mixing the members of two ensembles that have one ID.
+#pragma once
+
+#include "protocol/recovery/run_merge.h"
+
+namespace parareal {
+
+// An ensemble's ID keeps the meaning that it has in the first cluster with any of its members.
+// Another cluster's ensemble differs if one of its members does. Its runs then get another ensemble
+// ID, except those of equal members. A later merge without that difference undoes this.
+void separate_ensembles(const EvidenceById& all_evidence, RecoveredRuns& runs);
+
+}  // namespace parareal
