@@ -8,3 +8,8 @@
 **Open.** The refusal now also names `period_s = "interval"` and the `convention` that this needs. The report is still missing.
 
 **Test.** The expected failure is in `tests/known_issues/test_input_refusals.py`.
+
+## Fix
+
+The reader returns its missing keys together with the error that remains, and the one place that refuses a job formats both. `inputs` prints the keys in
+either case. The test is now `test_json_lists_a_missing_key_whose_first_choice_fails` in `tests/netcdf/test_input_report.py`.

@@ -15,3 +15,11 @@ The distance to the nearest neighbouring value: a true zero between ice at -6 °
 **Cost.** Zeros in under 1% of water that is itself within 5 K of 0 °C remain data, as do those of fluxes and currents.
 
 **Test.** `test_few_zeros_far_from_their_neighbours_need_a_key` in `tests/netcdf/test_land_values.py`.
+
+## Patches
+
+An island of zeros in water of 4 °C, or in a flux, is now found by the step at its rim, as in [input-11](input-11-constant-on-land.md).
+
+**Remains.** A single zero, or a patch in water within 2 K of 0 °C, which rounded polar data has too. A current of 0 means the same as a missing one, except in the mean of a coastal cell.
+
+**Test.** `test_island_of_zeros_in_a_flux_needs_a_key` and those of input-11.

@@ -8,3 +8,14 @@
 
 - Without a bathymetry, a plateau of -1 looks like water under sea ice. Refusing every plateau would refuse most polar surface temperatures.
 - A trailing mean with mid-month stamps, and without bounds or history, looks like monthly means. Requiring a key would undo the default for ordinary files.
+
+## A plateau with a step at its rim
+
+Land of -1 in water of 20 °C does carry evidence: no ocean has a plateau whose rim is a step of 21 K. `find_fill_patch` requests the key for a negative plateau of an initial
+temperature that lies over 5 K below most of its rim.
+
+**Rejected.** Any plateau: a warm block is a common idealized start. Forcing too: a surface temperature may be that of ice, and the job's land is checked anyway.
+
+**Remains.** Land of -1 beside water of 2 °C, or of a positive value. A polar file or an idealized one can have the same bytes.
+
+**Test.** `test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key` and `test_patch_that_may_be_water_is_data` in `tests/netcdf/test_land_values.py`.

@@ -15,3 +15,12 @@ start date kept its day while records kept their position in the month.
 **Cost.** The start date is not compared with forcing that another data set holds. A `month` axis with a scalar `year` still repeats.
 
 **Test.** `tests/netcdf/test_declared_inputs.py`.
+
+## The last two forms
+
+Times of year with a scalar coordinate `year` need `repeat`. The comparison of a `360_day` start date moved from the reader, which sees one import, to the place that
+combines all inputs; each input's report has what it needs. Data sets of 0.5.0 lack that (input-121).
+
+**Rejected.** Dating such months with their year: 0.5.0 repeated them, so some jobs would silently get other forcing or lose their coverage.
+
+**Test.** `test_months_of_one_year_repeat_only_with_a_key` and `test_initial_state_of_360_days_is_compared_with_a_data_set`.

@@ -12,3 +12,12 @@
 sets, whose repeated region would then be refused.
 
 **Test.** `test_first_level_at_100_m_is_no_surface` in `tests/netcdf/test_declared_inputs.py`.
+
+## The last layer
+
+It is now cut at `max_depth_m`. The objection above is met by `StoredLayers`: a job that builds on a run, a restart file or a data set keeps their layers if those are the uncut ones.
+
+**Cost.** A new job whose last layer reached below the key has other bits and another request ID. Its last level may lie on the floor of its layer. An import that is combined with one of 0.5.0
+must name that one's depth.
+
+**Test.** `tests/netcdf/test_max_depth.py`. Two older tests expected the uncut layer, and now have the key 75 for 50, and the advice 0.022 for 0.023.

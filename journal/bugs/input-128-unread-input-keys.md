@@ -13,3 +13,10 @@
 **Cost.** Jobs with such keys must drop them.
 
 **Test.** `tests/netcdf/test_declared_inputs.py`.
+
+## Forcing without dates
+
+A time key on a variable without any time coordinate is refused too, since no selection of records could make it useful. The ERA5 conventions stay valid there,
+because they also give the period and the sign.
+
+**Test.** `test_time_key_of_a_variable_without_dates_is_refused`.

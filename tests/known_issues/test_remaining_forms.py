@@ -3,14 +3,12 @@
 import sys
 import time
 
-import numpy as np
 from runs import test_disproved_bounds as growth_model
 from support import faults
 from support.command_models import write_counter_job
 from support.compute_nodes import list_members
-from support.harness import poll_until, wait_until, write_job
+from support.harness import poll_until, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin, write_script
-from support.netcdf_files import STILL_LAYER, make_dataset, make_input, read_initial_state
 from support.run_records import restart_with_keys
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
@@ -19,34 +17,6 @@ from support.scenarios import (
     assert_promise,
     known_issue,
 )
-
-
-@known_issue("input-100")
-def test_few_zero_fill_values_in_cold_water_need_a_key(tmp_path):
-    axis = np.arange(0.5, 40)
-    dataset = make_dataset(4, lat=axis, lon=axis)
-    dataset.thetao[0, 10:13, 10:14] = 0
-    result, messages = read_initial_state(tmp_path, dataset, exit_code=None)
-    assert_promise("missing_value" in messages, result.temperature.min().item())
-
-
-@known_issue("input-125")
-def test_months_of_one_year_do_not_repeat(client, tmp_path):
-    dataset = make_dataset(np.arange(10, 22).reshape(-1, 1, 1, 1)).rename(time="month")
-    dataset.assign_coords(month=np.arange(1, 13), year=2010).to_netcdf(tmp_path / "input.nc")
-    model = STILL_LAYER | {"inputs": {"surface_temperature": make_input()}}
-    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
-    process = client.run("serial", job_path, "--output", tmp_path / "out.nc", exit_code=None)
-    assert_promise(process.returncode != 0, "the months of 2010 force a job of 2019")
-
-
-@known_issue("input-128")
-def test_time_key_of_a_steady_input_is_refused(client, tmp_path):
-    make_dataset(10).to_netcdf(tmp_path / "input.nc")
-    model = STILL_LAYER | {"inputs": {"surface_temperature": make_input(time_stamp="end")}}
-    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
-    process = client.run("serial", job_path, "--output", tmp_path / "out.nc", exit_code=None)
-    assert_promise("time_stamp" in process.stderr, process.stderr)
 
 
 @known_issue("security-100")

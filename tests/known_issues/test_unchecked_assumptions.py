@@ -1,10 +1,8 @@
 """Wrong results of models and files that violate an assumption which no check enforces."""
 
-import numpy as np
 from support.command_models import COUNTER_SCRIPT, read_files, write_counter_job
 from support.harness import read_state
 from support.model_builders import SLAB_JOB, compile_library, write_slab_python_model
-from support.netcdf_files import make_dataset, read_initial_state
 from support.scenarios import assert_promise, known_issue
 
 
@@ -35,12 +33,3 @@ def test_library_that_a_model_loads_keeps_its_own_symbols(
     client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw")
     state = read_state(tmp_path / "raw/slice_00003.f64")
     assert_promise(state[0] == 7, state)
-
-
-@known_issue("input-11")
-def test_land_that_is_filled_with_minus_one_needs_a_key(tmp_path):
-    axis = np.arange(0.5, 40)
-    dataset = make_dataset(20 + axis / 10, lat=axis, lon=axis)
-    dataset.thetao[0, :15, :15] = -1
-    result, messages = read_initial_state(tmp_path, dataset, exit_code=None)
-    assert_promise("missing_value" in messages, result.temperature.min().item())

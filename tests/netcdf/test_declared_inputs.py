@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import xarray
 from parareal._arrays import store_input_arrays
+from support.harness import write_job
 from support.input_advice import parse_advice, select_choices
 from support.netcdf_files import (
     CommandSolver,
@@ -103,6 +104,24 @@ def test_initial_state_of_360_days_lies_at_its_own_forcing(solver, time_index):
     assert forcing == pytest.approx(days[time_index] / 10, abs=1e-3)
 
 
+def test_initial_state_of_360_days_is_compared_with_a_data_set(cluster, solver):
+    days = np.arange(90) + 0.5
+    dataset = make_series(days / 10, days, units="days since 2001-01-01", calendar="360_day")
+    names = []
+    for name, table in (
+        ("surface_temperature", solver.write_input(dataset)),
+        ("initial_temperature", make_input(time_index=57)),
+    ):
+        model = {"inputs": {name: table}}
+        path = write_job(solver.directory / f"{name}.toml", steps=1, slices=1, model=model)
+        cluster.run("input", "import", path, "--name", name)
+        names.append(name)
+    model = {"inputs": {"data_set": names}}
+    path = write_job(solver.directory / "job.toml", steps=1, slices=1, model=model)
+    [[choice]] = parse_advice(cluster.run("inputs", path, exit_code=2).stderr)
+    assert choice.keys["start_date"].startswith("2001-02-26")
+
+
 def test_integer_packing_is_exact(tmp_path):
     dataset = make_dataset(0)
     dataset["thetao"] = dataset.thetao.astype("i4") + np.int32([1_600_000_010, 1_600_000_020])
@@ -171,3 +190,23 @@ def test_unnamed_time_of_year_gives_no_date_without_a_key(
         select_choices(message, start_date="0001-01-01")
         result, _ = read_initial_state(tmp_path, dataset, {"convention": "monthly-means"})
         assert result.time.values[0].month == 7
+
+
+def test_months_of_one_year_repeat_only_with_a_key(solver):
+    dataset = make_dataset(np.arange(10, 22).reshape(-1, 1, 1, 1)).rename(time="month")
+    solver.write_input(dataset.assign_coords(month=np.arange(1, 13), year=2010))
+    assert solver.read_advised_forcing("2019-03-16", {"repeat": True}) == pytest.approx(12, abs=0.1)
+
+
+def test_time_key_of_a_variable_without_dates_is_refused(solver):
+    inputs = {"surface_temperature": solver.write_input(make_dataset(10), time_stamp="end")}
+    assert 'time_stamp = "end" has no effect' in solver.read_refusal(inputs)
+
+
+def test_axes_with_other_names_have_one_reading(tmp_path):
+    dataset = make_dataset([[[10, 11]], [[12, 13]]], depth=(5.0, 15))
+    expected = read_initial_state(tmp_path, dataset)[0]
+    dataset.depth.attrs = {"units": "meters"}
+    dataset = dataset.rename(depth="depth_std").swap_dims(lat="latitude", lon="longitude")
+    result = read_initial_state(tmp_path, dataset.reset_coords())[0]
+    xarray.testing.assert_equal(result.temperature, expected.temperature)

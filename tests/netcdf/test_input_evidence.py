@@ -61,6 +61,10 @@ def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_
         ("2001-07-17", "ncra all.nc input.nc\nncrcat t_200101.nc t_200201.nc all.nc"),
         ("2001-07-17", "ncwa -a time all.nc in.nc\ncdo mergetime t_200101.nc t_200201.nc all.nc"),
         ("2001-07-17", "ncra --output=input.nc t_200101.nc t_200201.nc"),
+        (
+            "2001-07-17",
+            "ncra b.nc input.nc\nncks a.nc b.nc\nncrcat t_200101.nc t_200201.nc a.nc",
+        ),
         ("2000-07-17", "ncra v20200315_2000.nc v20200315_2001.nc input.nc"),
     ],
 )
@@ -77,6 +81,7 @@ def test_mean_of_januaries_in_another_month_needs_start_date(
         "ncra t_200101.nc t_200301.nc input.nc",
         "ncra --output=input.nc t_200101.nc t_200201.nc t_200301.nc",
         "ncra -d time,365,395 all.nc input.nc\nncrcat t_2001.nc t_2002.nc all.nc",
+        "ncra b.nc input.nc\ncdo selyear,2002 a.nc b.nc\nncrcat t_2001.nc t_2002.nc a.nc",
         "ncra t_20020116_1800.nc t_20020116_2100.nc input.nc",
         "ncra t_2002-01-16T1800.nc t_2002-01-16T1900.nc t_2002-01-16T2100.nc input.nc",
     ],
@@ -139,3 +144,76 @@ def test_repeated_import_refuses_another_max_dry_fraction(cluster: Cluster, tmp_
     for _ in range(2):
         import_state("own-fraction", max_dry_fraction=0.5)
     assert "max_dry_fraction=0.5" in import_state("own-fraction", None, max_dry_fraction=0.1)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"convention": "era5-hourly-flux"},
+        {"time_stamp": "end", "period_s": 3600, "positive": "down"},
+    ],
+    ids=["convention", "period_s"],
+)
+def test_stated_period_applies_to_last_records_between_gaps(
+    tmp_path: Path, keys: dict[str, object]
+) -> None:
+    solver = CommandSolver(tmp_path)
+
+    def write_energy(hours: np.ndarray) -> dict[str, object]:
+        stamps = np.datetime64("2019-01-01") + hours * HOUR
+        dataset = make_records(stamps, [360000] * len(hours), units="J m-2")
+        return write_flux(solver, dataset, max_gap_days=1, **keys)
+
+    assert read_flux(solver, write_energy(np.r_[1:200, 201, 203]), "2019-01-04")[0] == 100
+    inputs = write_energy(np.r_[1:200, 201, 203, 205])
+    model = STILL_LAYER | {"start_date": "2019-01-04", "inputs": inputs}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+    process = Client().run("inputs", job_path, exit_code=None)
+    assert process.returncode == 0, process.stdout + process.stderr
+    assert read_flux(solver, inputs, "2019-01-04")[0] == 100
+
+
+def test_annual_mean_with_a_renamed_dimension_needs_no_start_date(tmp_path: Path) -> None:
+    attributes = {"units": "days since 0001-01-01", "calendar": "noleap", "modulo": " "}
+    dataset = make_dataset(10).assign(time=((), 182.6, attributes))
+    dataset.thetao.attrs["cell_methods"] = "time: mean"
+    history = "ncwa -a time months.nc input.nc"
+    assert read_start_date(tmp_path, dataset.assign_attrs(history=history)) == "0001-01-01"
+    history = f"ncrename -d XAX,lon -v XAX,lon input.nc\n{history}"
+    outcome = read_start_date(tmp_path, dataset.assign_attrs(history=history))
+    assert outcome == "0001-01-01", outcome
+
+
+@pytest.mark.parametrize(
+    ("history", "option", "replacement"),
+    [
+        (
+            "ncra -O all.nc input.nc\nncrcat t_200001.nc t_200101.nc all.nc",
+            "-O",
+            "-d lat,40.,41.",
+        ),
+        ("ncra v20200315_2000.nc v20200315_2001.nc input.nc", "20200315", "20200101"),
+    ],
+    ids=["regional_mean", "year_within_version"],
+)
+def test_mean_of_two_januaries_does_not_start_in_july(
+    tmp_path: Path, history: str, option: str, replacement: str
+) -> None:
+    def read_outcome(commands: str) -> str:
+        dataset = make_records(["2000-07-17"], [10]).assign_attrs(history=commands)
+        return read_start_date(tmp_path, dataset, convention="monthly-means")
+
+    assert "start_date" in read_outcome(history)
+    outcome = read_outcome(history.replace(option, replacement))
+    assert "start_date" in outcome or outcome[5:7] == "01", outcome
+
+
+def test_numbered_files_are_not_taken_for_years(tmp_path: Path) -> None:
+    def read_outcome(first_number: int) -> str:
+        history = f"ncra his_{first_number}.nc his_{first_number + 1}.nc input.nc"
+        dataset = make_records(["2019-01-15T12"], [10]).assign_attrs(history=history)
+        return read_start_date(tmp_path, dataset, convention="daily-means")
+
+    assert read_outcome(1720) == "2019-01-15"
+    outcome = read_outcome(1820)
+    assert outcome == "2019-01-15", outcome

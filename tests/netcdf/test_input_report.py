@@ -10,6 +10,7 @@ import xarray
 from support.harness import BINARY_DIRECTORY, format_toml
 from support.input_advice import apply_choices, parse_advice, select_choices
 from support.netcdf_files import (
+    STILL_LAYER,
     CommandSolver,
     make_dataset,
     make_input,
@@ -112,7 +113,7 @@ def test_every_other_line_of_the_advice_works(tmp_path, ambiguous_model, advice)
             model = apply_choices(ambiguous_model, choices)
             if "layer_edges_m" in choice.keys:  # Other layers have another dry fraction.
                 refusal = solve_job(tmp_path, model, exit_code=2)[1]
-                model = apply_choices(model, select_choices(refusal, max_dry_fraction=0.023))
+                model = apply_choices(model, select_choices(refusal, max_dry_fraction=0.022))
             solve_job(tmp_path, model)
 
 
@@ -252,3 +253,15 @@ def test_geographic_grid_mapping_survives_cdo(tmp_path):
     subprocess.run(["cdo", "-s", "copy", "original.nc", "input.nc"], cwd=tmp_path, check=True)
     assert xarray.load_dataset(tmp_path / "input.nc").lat.standard_name.startswith("projection")
     assert CommandSolver(tmp_path).read_forcing("2019-01-01") == 10
+
+
+def test_json_lists_a_missing_key_whose_first_choice_fails(client, make_job, tmp_path):
+    """The first choice, a period of 1 hour, makes these daily energies implausible."""
+    stamps = np.datetime64("2019-01-01T00") + np.arange(4)
+    dataset = make_records(stamps, 86400 * np.arange(300, 304), units="J m-2", positive="down")
+    dataset.to_netcdf(tmp_path / "input.nc")
+    model = STILL_LAYER | {"inputs": {"surface_heat_flux": make_input(time_stamp="start")}}
+    process = client.run("inputs", make_job(model=model), "--json", exit_code=2)
+    report = json.loads(process.stdout)
+    assert report["missing_keys"][0]["choices"][0]["key"] == "period_s"
+    assert "this error remains" in report["text"]

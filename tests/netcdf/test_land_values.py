@@ -152,3 +152,89 @@ def test_sunrise_in_one_cell_of_a_bay_keeps_the_night_beside_it(solver: CommandS
     inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
     surface = solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=4100)
     np.testing.assert_allclose((surface[2] - 10) * 1e4, sunlight, atol=1e-3)
+
+
+def test_land_in_a_coastal_cell_is_no_flux_of_zero(tmp_path: Path) -> None:
+    solver = CommandSolver(tmp_path)
+    axes = {"lat": np.arange(40.0, 44), "lon": np.arange(10.0, 22)}
+    values = np.zeros((4, 1)) + 80 + 45 * (axes["lon"] - 13)
+
+    def read_coastal_flux(land: float) -> float:
+        dataset = make_dataset(np.where(axes["lon"] < 13, land, values), **axes)
+        flux = solver.write_input(dataset, units="W/m2", positive="down", land_value=0)
+        inputs = write_basin(solver, np.where(axes["lon"] < 12, np.nan, 10), **axes)
+        return float(read_flux(solver, inputs | {"surface_heat_flux": flux})[2])
+
+    expected, actual = read_coastal_flux(np.nan), read_coastal_flux(0)
+    assert expected == 80
+    assert actual == expected, actual
+
+
+@pytest.mark.parametrize(("interval_hours", "expected"), [(1, 0), (24, 20)])
+def test_only_a_short_record_has_a_sunrise(
+    solver: CommandSolver, interval_hours: int, expected: float
+) -> None:
+    values = np.where(AXES["lon"] < 13, 0, 20 * (AXES["lon"] - 12)) + np.zeros((3, 1, 1, 1))
+    dataset = make_dataset(values, **AXES)
+    dataset["time"] = (
+        "time",
+        interval_hours * np.arange(-1.0, 2),
+        {"units": "hours since 2019-1-1"},
+    )
+    flux = solver.write_input(dataset, **FLUX_KEYS, time_stamp="start", max_gap_days=1)
+    inputs = write_coast(solver) | {"surface_heat_flux": flux}
+    surface = solver.compute_surface(inputs, dt_s=410)
+    assert (surface[0, 2] - 10) * 1e5 == pytest.approx(expected, abs=1e-3)
+
+
+def make_field_with_patch(water: np.ndarray | float, value: float, size: int = 3) -> xarray.Dataset:
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(water, lat=axis, lon=axis)
+    dataset.thetao[0, 10 : 10 + size, 10 : 10 + size] = value
+    return dataset
+
+
+RAMP = np.arange(40) / 10
+
+
+@pytest.mark.parametrize(
+    ("water", "value", "size"), [(4, 0, 3), (20 + RAMP, -1, 15), (1 + RAMP, -9, 2)]
+)
+def test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key(
+    tmp_path: Path, water: np.ndarray | float, value: float, size: int
+) -> None:
+    dataset = make_field_with_patch(water, value, size)
+    message = read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    select_choices(message, missing_value=[value])
+    for missing_values, expected in ([value], np.nan), ([], value):
+        result, _ = read_initial_state(tmp_path, dataset, {"missing_value": missing_values})
+        np.testing.assert_array_equal(result.temperature[0, 0, 10, 10], expected)
+
+
+@pytest.mark.parametrize(
+    ("water", "value"),
+    [
+        (0.01 + RAMP / 2, 0),
+        (-4.95 + RAMP / 2, 0),
+        (6 + RAMP, -1.8),
+        (1 + RAMP, -1),
+        (20, -1),
+        (1 + RAMP, 30),
+    ],
+    ids=["cold", "melting", "frozen", "small_step", "idealized", "warm"],
+)
+def test_patch_that_may_be_water_is_data(
+    tmp_path: Path, water: np.ndarray | float, value: float
+) -> None:
+    dataset = make_field_with_patch(water, value)
+    if np.min(water) < 0:
+        dataset.thetao[0, 30:] = 3
+    dataset.thetao[0, :, 0] += 0.01
+    assert read_initial_state(tmp_path, dataset)[0].temperature[0, 0, 10, 10] == value
+
+
+def test_island_of_zeros_in_a_flux_needs_a_key(solver: CommandSolver) -> None:
+    axis = np.arange(0.5, 40)
+    flux = solver.write_input(make_field_with_patch(-100, 0), units="W/m2", positive="down")
+    inputs = write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
+    select_choices(solver.read_refusal(inputs), missing_value=[0])

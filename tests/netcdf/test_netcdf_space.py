@@ -137,7 +137,7 @@ def test_layer_bounds_give_the_thicknesses(tmp_path, sign):
     result, _ = read_initial_state(tmp_path, dataset.sortby("depth"))
     np.testing.assert_array_equal(result.depth_bounds, bounds)
     assert result.ocean_heat_content[0] == pytest.approx(1.54183e20, rel=1e-5)
-    result, _ = read_initial_state(tmp_path, dataset, region={"max_depth_m": 50})
+    result, _ = read_initial_state(tmp_path, dataset, region={"max_depth_m": 75})
     np.testing.assert_array_equal(result.depth_bounds, bounds[:2])
     subset = dataset.isel(depth=[0, 2])
     assert "levels_m = [0, 100]" in read_initial_state(tmp_path, subset, exit_code=2)[1]

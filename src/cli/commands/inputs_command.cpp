@@ -23,15 +23,22 @@ struct InputsCommand {
   }
 
   Result<ExitCode> execute() {
-    const Result<LoadedJob> job = inspect_job_file(job_path, connection, member_selection);
+    std::vector<netcdf::InputError> missing_keys;
+    const Result<LoadedJob> job =
+        inspect_job_file(job_path, connection, member_selection, missing_keys);
+    json report{{"inputs", json::object()}, {"missing_keys", json::array()}};
+    for (const netcdf::InputError& error : missing_keys)
+      report["missing_keys"].push_back(netcdf::describe_missing_key(error));
+    if (!job && !missing_keys.empty()) {
+      report["text"] = job.error().message;
+      print_result(report, "the inputs cannot be read with the assumed keys");
+    }
     RETURN_IF_ERROR(job);
     const auto& sections = job->job.input_report();
     const std::string text = sections.empty() ? "the job reads no input file"
                                               : fmt::to_string(fmt::join(sections, "\n\n"));
-    json report{{"inputs", json::object()}, {"missing_keys", json::array()}, {"text", text}};
+    report["text"] = text;
     report.update(job->input_report);
-    for (const netcdf::InputError& error : job->missing_keys)
-      report["missing_keys"].push_back(netcdf::describe_missing_key(error));
     print_result(report, text);
     if (job->missing_keys.empty()) return ExitCode::kSuccess;
     return job->attribute_error(netcdf::refuse_missing_keys(job->missing_keys, {}));

@@ -52,6 +52,8 @@ Result<json> store_inputs(Connection& connection, const fs::path& path, json doc
   LoadedJob job;
   const Result<ConvertedInputs> inputs =
       rules->read_inputs({}, std::nullopt, path.parent_path(), cache, document, job);
+  if (!inputs && !job.missing_keys.empty())
+    return netcdf::refuse_missing_keys(job.missing_keys, inputs.error());
   RETURN_IF_ERROR(inputs);
   if (!inputs->details.missing_keys.empty())
     return netcdf::refuse_missing_keys(inputs->details.missing_keys, {});

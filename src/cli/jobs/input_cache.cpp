@@ -58,6 +58,10 @@ Result<ConvertedInputs> InputCache::read_files(json& model_table,
     SeriesWriter writer(parts_, is_import_, owner);
     Result<netcdf::ModelInputs> inputs = read(selection, writer);
     RETURN_IF_ERROR(inputs);
+    if (!inputs->status) {
+      job.missing_keys = inputs->missing_keys;
+      return inputs->status.error();
+    }
     for (auto& [name, array] : std::exchange(inputs->arrays, {}))
       writer.add_array(name, array.shape, std::move(array.values));
     share_arrays(owner.arrays);

@@ -34,7 +34,8 @@ struct Batch {
   std::set<std::string> printed_warnings{};  // Of the current file, whose members repeat them.
   std::string request_id{};                  // Of the batch; may be empty.
   size_t job_count = 0;                      // Of the earlier files.
-  bool allows_missing_keys = false;
+  // Receives the missing keys of an inspected job, which they alone do not make invalid.
+  std::vector<netcdf::InputError>* missing_keys = nullptr;
   Connection* validating_cluster = nullptr;
 
   std::string get_request_id(size_t member_offset) const {
@@ -71,7 +72,8 @@ Result<void> load_document(json document, const fs::path& path, Batch& batch, si
   const Result<std::vector<std::string>> warnings = batch.resolver.resolve_job(
       std::move(document), path, batch.get_request_id(member_offset), varied_keys, job);
   if (!job.missing_keys.empty()) {
-    if (warnings && batch.allows_missing_keys) return {};
+    if (batch.missing_keys != nullptr) *batch.missing_keys = job.missing_keys;
+    if (warnings && batch.missing_keys != nullptr) return {};
     return netcdf::refuse_missing_keys(job.missing_keys,
                                        warnings ? Result<void>() : warnings.error());
   }
@@ -232,12 +234,13 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
 }
 
 Result<LoadedJob> inspect_job_file(const fs::path& path, Connection& connection,
-                                   MemberSelection selection) {
+                                   MemberSelection selection,
+                                   std::vector<netcdf::InputError>& missing_keys) {
   const Result<json> document = read_toml_file(path);
   RETURN_IF_ERROR(document);
   if (document->contains("ensemble")) selection.index = selection.index.value_or(0);
   Batch batch{.resolver = JobResolver(connection, std::make_shared<PartStore>()),
-              .allows_missing_keys = true};
+              .missing_keys = &missing_keys};
   Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, batch);
   RETURN_IF_ERROR(jobs);
   return std::move(jobs->front());

@@ -26,9 +26,10 @@ Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& c
                                 MemberSelection selection);
 
 // As read_job_file, but selects member 0 by default, and also returns a job with missing keys,
-// which must not be solved.
+// which must not be solved. It sets `missing_keys` even if an error remains with their choices.
 Result<LoadedJob> inspect_job_file(const std::filesystem::path& path, Connection& connection,
-                                   MemberSelection selection);
+                                   MemberSelection selection,
+                                   std::vector<netcdf::InputError>& missing_keys);
 
 // Returns one job per selected member, and also lets the models check their keys. It leaves
 // that of a plug-in to a configured cluster, unless `is_local`. With the batch's `request_id`, a

@@ -222,7 +222,16 @@ std::optional<AxisKind> identify_axis(const Dimension& dimension,
   }
   const auto kind =
       identify_axis_by_name(coordinate_variable->get_normalized_attribute("standard_name"));
-  return kind ? kind : identify_axis_by_name(normalize_spelling(coordinate_variable->get_name()));
+  if (kind) return kind;
+  const std::string name = normalize_spelling(coordinate_variable->get_name());
+  // As deptht of NEMO, or depth_std.
+  if (name.starts_with("depth") && coordinate_variable->get_dimensions().size() == 1 &&
+      coordinate_variable->get_dimensions().front().name == coordinate_variable->get_name() &&
+      dimension.length > 1 &&
+      parse_units(Quantity::kLength, coordinate_variable->get_text_attribute("units"))) {
+    return kDepth;
+  }
+  return identify_axis_by_name(name);
 }
 
 bool is_geographic(const Variable& variable) {

@@ -49,15 +49,43 @@ bool has_annual_stride(const std::string& argument) {
   return fields.size() == 4 || fields[3] != fields[4];
 }
 
-// The dimensions of NCO's hyperslab options in `commands`.
-std::vector<std::string> list_selected_dimensions(const std::string& commands) {
-  static const std::regex kOptionPattern(R"( (?:-d|--dmn|--dimension)[ ="']{0,4}([^\s,]{0,256}))");
-  std::vector<std::string> names;
-  for (std::sregex_iterator match(commands.begin(), commands.end(), kOptionPattern), end;
+// The arguments of NCO's option for dimensions in `command`, split at their commas.
+std::vector<std::vector<std::string>> list_dimension_options(const std::string& command) {
+  static const std::regex kOptionPattern(R"( (?:-d|--dmn|--dimension)[ ="']{0,4}([^\s"']{1,256}))");
+  std::vector<std::vector<std::string>> options;
+  for (std::sregex_iterator match(command.begin(), command.end(), kOptionPattern), end;
        match != end; ++match) {
-    names.push_back(match->str(1));
+    options.push_back(split_text(match->str(1), ","));
   }
-  return names;
+  return options;
+}
+
+struct HistoryCommand {
+  std::string text;
+  bool may_select_times = false;
+};
+
+// The latest command comes first. A hyperslab may select times unless it names a dimension that
+// `variable` still has, also after a renaming, and that `time` does not.
+std::vector<HistoryCommand> list_history_commands(const Variable& variable, const Variable& time) {
+  std::set<std::string> spatial_names;
+  for (const Dimension& dimension : variable.get_dimensions()) {
+    if (!time.has_dimension(dimension)) spatial_names.insert(dimension.name);
+  }
+  std::vector<HistoryCommand> commands;
+  for (const std::string& line : split_text(read_history(variable), "\n")) {
+    bool may_select_times = contains_any(
+        line, {"selyear,", "seldate,", "seltimestep,", "select,", "delete,", "splityear"});
+    for (const std::vector<std::string>& fields : list_dimension_options(line)) {
+      if (!contains_any(line, {"ncrename "})) {
+        may_select_times |= !spatial_names.contains(fields[0]);
+      } else if (fields.size() == 2 && spatial_names.contains(fields[1])) {
+        spatial_names.insert(fields[0].substr(fields[0].starts_with('.') ? 1 : 0));
+      }
+    }
+    commands.push_back({line, may_select_times});
+  }
+  return commands;
 }
 
 struct CommandPaths {
@@ -87,9 +115,15 @@ CommandPaths parse_command_paths(const std::vector<std::string>& words) {
   return paths;
 }
 
+// A year starts a number, so 2001 does not occur in the version 20200101.
+std::string remove_year(const std::string& path, const std::string& year) {
+  return std::regex_replace(path, std::regex("(^|[^0-9])" + year), "$1");
+}
+
 // Whether `paths` repeat in years whose mean is no integer, which moves the mean of their stamps
-// to another time of year.
-bool has_fractional_mean_year(const std::vector<std::string>& paths) {
+// to another time of year. Numbers are years only if `stamp_year`, that of the mean, lies within
+// their range.
+bool has_fractional_mean_year(const std::vector<std::string>& paths, int stamp_year) {
   static const std::regex kYearPattern("(?:^|[^0-9])((?:18|19|2[0-2])[0-9]{2})");
   static const std::regex kDateAndTimePattern(
       "[0-9]{4}[-_.]?[01][0-9][-_.]?[0-3][0-9][-_.T][0-9]{2}[0-5][05]$");
@@ -105,12 +139,12 @@ bool has_fractional_mean_year(const std::vector<std::string>& paths) {
          ++match) {
       const std::string year = match->str(1);
       YearField& field = fields[index++];
-      field.patterns_by_year[std::stoi(year)].insert(boost::replace_all_copy(path, year, ""));
+      field.patterns_by_year[std::stoi(year)].insert(remove_year(path, year));
       field.is_time_of_day &=
           std::regex_search(path.begin(), (*match)[1].second, kDateAndTimePattern);
     }
   }
-  return std::ranges::any_of(fields, [](const auto& entry) {
+  return std::ranges::any_of(fields, [&](const auto& entry) {
     const YearField& field = entry.second;
     const std::set<std::string>& first_patterns = field.patterns_by_year.begin()->second;
     size_t year_sum = 0;
@@ -119,7 +153,10 @@ bool has_fractional_mean_year(const std::vector<std::string>& paths) {
         return false;
       year_sum += year;
     }
-    return !field.is_time_of_day && year_sum % field.patterns_by_year.size() != 0;
+    // A winter or a mean that is stamped at its end lies in the following year.
+    return stamp_year + 1 >= field.patterns_by_year.begin()->first &&
+           stamp_year - 1 <= field.patterns_by_year.rbegin()->first && !field.is_time_of_day &&
+           year_sum % field.patterns_by_year.size() != 0;
   });
 }
 
@@ -168,18 +205,19 @@ bool has_history_of(const Variable& variable, std::initializer_list<std::string_
   return contains_any(read_history(variable), names);
 }
 
-bool has_time_selection(const Variable& variable) {
+bool has_time_selection(const Variable& variable, const Variable& time) {
   return std::ranges::any_of(
-      list_selected_dimensions(read_history(variable)), [&](const std::string& name) {
-        return std::ranges::count(variable.get_dimensions(), name, &Dimension::name) == 0;
+      list_history_commands(variable, time), [](const HistoryCommand& command) {
+        return command.may_select_times && !list_dimension_options(command.text).empty();
       });
 }
 
-RecordAveraging identify_record_averaging(const Variable& variable) {
+RecordAveraging identify_record_averaging(const Variable& variable, const Variable& time,
+                                          int stamp_year) {
   bool has_mean = false, has_stride = false, has_fractional_year = false;
   std::set<std::string> averaged_paths;  // The files whose records were all averaged.
-  // The history starts with the latest command, so a selection follows the mean of its result.
-  for (const std::string& line : split_text(read_history(variable), "\n")) {
+  // A selection follows the mean of its result.
+  for (const auto& [line, may_select_times] : list_history_commands(variable, time)) {
     if (!has_mean && contains_any(line, {"settaxis", "time=array("})) break;
     bool is_ncwa = false, is_mean = false, is_concatenation = false;
     const std::vector<std::string> words = split_text(line, " \t\"'");
@@ -193,17 +231,17 @@ RecordAveraging identify_record_averaging(const Variable& variable) {
       has_stride |= has_mean && has_annual_stride(word);
     }
     const CommandPaths paths = parse_command_paths(words);
-    if (is_mean || (is_concatenation && averaged_paths.contains(paths.output)))
-      has_fractional_year |= has_fractional_mean_year(paths.inputs);
-    if (is_mean && list_selected_dimensions(line).empty())
-      averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
+    if (!is_mean && !averaged_paths.contains(paths.output)) continue;
+    if (is_mean || (is_concatenation && !may_select_times))
+      has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
+    if (!may_select_times) averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
   }
   if (has_stride) return RecordAveraging::kStrided;
   if (has_fractional_year) return RecordAveraging::kFractionalYear;
   return has_mean ? RecordAveraging::kUnstrided : RecordAveraging::kNone;
 }
 
-std::string find_monthly_resampling(const Variable& variable) {
+std::string find_monthly_resampling(const Variable& variable, RecordAveraging averaging) {
   const std::string step_type = variable.get_normalized_attribute("GRIB_stepType");
   if (step_type == "accum") return "the " + describe_attribute(variable, "GRIB_stepType");
   for (const std::string& word : split_text(read_history(variable), " \t\n,-/.(")) {
@@ -213,8 +251,7 @@ std::string find_monthly_resampling(const Variable& variable) {
       if (word.starts_with(period) && is_one_of(word.substr(period.size()), {"mean", "avg", "sum"}))
         return fmt::format("the {} in the history", word);
     }
-    if (word == "ncra" && identify_record_averaging(variable) != RecordAveraging::kStrided)
-      return "the ncra in the history";
+    if (word == "ncra" && averaging != RecordAveraging::kStrided) return "the ncra in the history";
   }
   return "";
 }

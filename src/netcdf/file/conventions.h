@@ -35,12 +35,14 @@ bool has_history_of(const Variable& variable, std::initializer_list<std::string_
 
 // Whether NCO may have selected times of a `variable` whose time is now a scalar: its history has a
 // hyperslab of a dimension that it no longer has.
-bool has_time_selection(const Variable& variable);
+bool has_time_selection(const Variable& variable, const Variable& time);
 
-RecordAveraging identify_record_averaging(const Variable& variable);
+// `stamp_year` is that of the first record.
+RecordAveraging identify_record_averaging(const Variable& variable, const Variable& time,
+                                          int stamp_year);
 // Returns the evidence that `variable` may not be ERA5's monthly product, but a mean or sum that a
 // tool computed from shorter records. It is empty if there is none.
-std::string find_monthly_resampling(const Variable& variable);
+std::string find_monthly_resampling(const Variable& variable, RecordAveraging averaging);
 
 InputResult<Direction> find_flux_direction(const Variable& variable, const InputOptions& options);
 std::optional<Direction> find_depth_direction(const Variable& variable,

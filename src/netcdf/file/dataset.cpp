@@ -188,19 +188,25 @@ std::optional<Variable> Variable::find_related_variable(const std::string& name)
   return Variable(group_id, variable_id);
 }
 
-std::vector<Variable> Variable::list_related_scalars() const {
+std::vector<Variable> Variable::list_other_variables() const {
   const auto lock = lock_netcdf_library();
   int variable_count = 0;
   nc_inq_nvars(file_id_, &variable_count);
+  std::vector<Variable> variables;
+  for (int id = 0; id < variable_count; ++id) {
+    if (id != variable_id_) variables.emplace_back(file_id_, id);
+  }
+  return variables;
+}
+
+std::vector<Variable> Variable::list_related_scalars() const {
   const auto is_scalar_dimension = [&](const Dimension& dimension) {
     return dimension.length == 1 && has_dimension(dimension);
   };
-  std::vector<Variable> scalars;
-  for (int id = 0; id < variable_count; ++id) {
-    Variable other(file_id_, id);
-    if (id != variable_id_ && std::ranges::all_of(other.dimensions_, is_scalar_dimension))
-      scalars.push_back(std::move(other));
-  }
+  std::vector<Variable> scalars = list_other_variables();
+  std::erase_if(scalars, [&](const Variable& other) {
+    return !std::ranges::all_of(other.dimensions_, is_scalar_dimension);
+  });
   return scalars;
 }
 

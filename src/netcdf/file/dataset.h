@@ -53,6 +53,7 @@ class Variable {
 
   // `name` is a path, or is searched in the variable's group and then in that group's ancestors.
   std::optional<Variable> find_related_variable(const std::string& name) const;
+  std::vector<Variable> list_other_variables() const;  // Of its group.
   // The other variables of its group that have one value, and no dimension that this one lacks.
   std::vector<Variable> list_related_scalars() const;
   // Returns the variable that the attribute names.

@@ -43,6 +43,19 @@ bool is_scalar_coordinate(const Variable& variable, const Variable& scalar) {
   return false;
 }
 
+// Returns the only longitude or latitude along `dimension`, such as lat(latitude).
+std::optional<Variable> find_unnamed_axis(const Variable& variable, const Dimension& dimension) {
+  if (dimension.length < 2) return std::nullopt;
+  const std::optional<AxisKind> kind = identify_axis(dimension, std::nullopt);
+  if (kind != kLongitude && kind != kLatitude) return std::nullopt;
+  std::vector<Variable> axes = variable.list_other_variables();
+  std::erase_if(axes, [&](const Variable& axis) {
+    return axis.get_dimensions().size() != 1 || !axis.has_dimension(dimension) ||
+           !is_geographic(axis) || identify_axis(dimension, axis) != kind;
+  });
+  return axes.size() == 1 ? std::optional(axes.front()) : std::nullopt;
+}
+
 }  // namespace
 
 Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
@@ -113,7 +126,7 @@ std::optional<Variable> GriddedVariable::find_coordinate_variable(
     return candidate.get_dimensions().size() != 1 || !candidate.has_dimension(dimension) ||
            !identify_axis(dimension, candidate);
   });
-  if (candidates.empty()) return std::nullopt;
+  if (candidates.empty()) return find_unnamed_axis(variable_, dimension);
   const auto geographic = std::ranges::find_if(candidates, is_geographic);
   return geographic == candidates.end() ? candidates.front() : *geographic;
 }
@@ -214,7 +227,8 @@ Error GriddedVariable::make_coordinate_error(AxisKind kind) const {
                       kAxisNames[kind]);
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "dimension \"{}\" has no one-dimensional coordinate variable",
+                    "dimension \"{}\" has no one-dimensional coordinate variable; expected one of "
+                    "its name, or one that the attribute `coordinates` names",
                     variable_.get_dimensions()[*positions_[kind]].name);
 }
 

@@ -135,11 +135,10 @@ Result<ModelInputs> read_model_inputs(json& model_table, const std::filesystem::
   KeyResolver keys(model_table, job_directory);
   model_table.erase("inputs");
   ModelInputs result;
-  const Result<void> status = read(tables, keys, result);
+  result.status = read(tables, keys, result);
   result.missing_keys = keys.get_missing_keys();
-  if (status) return result;
-  return result.missing_keys.empty() ? status.error()
-                                     : refuse_missing_keys(result.missing_keys, status);
+  if (result.missing_keys.empty()) RETURN_IF_ERROR(result.status);
+  return result;
 }
 
 Result<ModelInputs> read_plain_inputs(json& model_table, const std::filesystem::path& job_directory,

@@ -22,6 +22,8 @@ struct ModelInputs {
   InputArrays arrays;
   // If there are any, the job must be refused: everything else assumes the first choice of each.
   std::vector<InputError> missing_keys;
+  // The error that remains with those choices. The following members are then incomplete.
+  Result<void> status;
   // The date of the initial state, if an input gives one. An error applies only to a job that uses
   // the date.
   InputResult<Decision> initial_date = Decision();
@@ -45,7 +47,7 @@ using InputReader = std::function<Result<void>(const nlohmann::json& tables, Key
                                                ModelInputs& result)>;
 
 // Removes the key `inputs` from `model_table`, a job's [model] table, and calls `read` with it.
-// Paths are relative to `job_directory`. An error lists the keys that were missing before it.
+// Paths are relative to `job_directory`. An error after a missing key is ModelInputs::status.
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
                                       const InputReader& read);

@@ -6,6 +6,7 @@
 
 #include "netcdf/file/value_mask.h"
 #include "netcdf/ocean/field_regridder.h"
+#include "netcdf/ocean/fill_patch.h"
 #include "netcdf/ocean/land_constant.h"
 #include "netcdf/ocean/land_value.h"
 #include "netcdf/ocean/zero_check.h"
@@ -67,7 +68,11 @@ class FieldConverter {
         read_values(are_zeros_declared ? nullptr : &zeros, [](double) {});
     if (unmasked && !are_zeros_declared)
       RETURN_IF_ERROR(check_land_constant(*unmasked, water, zeros));
-    if (!unmasked || !(options.land_value || zeros.has_zeros())) return unmasked;
+    if (!unmasked) return unmasked;
+    if (!options.land_value && !zeros.has_zeros()) {
+      if (!are_zeros_declared) RETURN_IF_ERROR(check_fill_patches(*unmasked, water));
+      return unmasked;
+    }
     RETURN_IF_ERROR(zeros.check_levels());
     if (options.land_value && !has_known_land(water)) {
       return make_error(
@@ -80,10 +85,11 @@ class FieldConverter {
     InputResult<RegriddedField> masked = read_values(nullptr, [](double) {});
     RETURN_IF_ERROR(masked);
     const LandValueLocator locator(field_.type, grid_, water, *masked, *unmasked,
-                                   conversion_.convert(marker));
+                                   conversion_.convert(marker), records_);
     if (options.land_value) return locator.restore_water_values();
     RETURN_IF_ERROR(zeros.check_land(*masked, *unmasked));
     RETURN_IF_ERROR(zeros.check_neighbours(locator));
+    RETURN_IF_ERROR(check_fill_patches(*unmasked, water));
     return unmasked;
   }
 
@@ -97,16 +103,33 @@ class FieldConverter {
                                         const ZeroCheck& zeros) const {
     const auto constant = find_land_constant(field_.type, grid_, water, records.values);
     if (!constant) return {};
-    const double value =
-        (*constant - conversion_.offset) * conversion_.divisor / conversion_.multiplier;
-    if (mask_.is_stored_as(value, zeros.get_zero())) return {};
-    const std::string text = fmt::format("{:.9g}", value);
-    return InputError(
-        make_error(ErrorCode::kInvalidArgument,
-                   "most values on the job's land are {}, which may be an undeclared fill value",
-                   text),
-        {make_missing_value_choice(field_.options, std::strtod(text.c_str(), nullptr)),
-         make_missing_value_choice(field_.options, std::nullopt)});
+    if (mask_.is_stored_as(convert_to_file_value(*constant), zeros.get_zero())) return {};
+    return request_missing_value("most values on the job's land", *constant);
+  }
+
+  InputResult<void> check_fill_patches(const RegriddedField& records,
+                                       const WaterMask& water) const {
+    const std::optional<FillPatch> patch =
+        find_fill_patch(field_.type, grid_, water, records.values);
+    if (!patch) return {};
+    return request_missing_value(
+        fmt::format("unlike the values around them, those of {} cells from {}", patch->cell_count,
+                    format_point(field_.type, grid_, patch->point)),
+        patch->value);
+  }
+
+  double convert_to_file_value(double value) const {
+    // Adding 0 removes the sign of a zero.
+    return (value - conversion_.offset) * conversion_.divisor / conversion_.multiplier + 0.0;
+  }
+
+  // `value` is in the model's units.
+  InputError request_missing_value(const std::string& subject, double value) const {
+    const std::string text = fmt::format("{:.9g}", convert_to_file_value(value));
+    return {make_error(ErrorCode::kInvalidArgument,
+                       "{} are {}, which may be an undeclared fill value", subject, text),
+            {make_missing_value_choice(field_.options, std::strtod(text.c_str(), nullptr)),
+             make_missing_value_choice(field_.options, std::nullopt)}};
   }
 
   // Calls `adjust` with a reference to each of the file's values, in the model's units. `zeros` may

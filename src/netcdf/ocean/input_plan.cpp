@@ -138,7 +138,10 @@ class ConversionPlanner {
   InputResult<void> check_implied_period(const OceanField& file,
                                          std::span<SelectedRecord* const> records) const {
     if (!file.options.has_implied_daily_period) return {};
-    std::string evidence = find_monthly_resampling(file.source.get_variable());
+    const Variable& variable = file.source.get_variable();
+    const Result<RecordTimes> times = file.source.read_record_times(records.front()->index, 1);
+    std::string evidence = times ? times->monthly_resampling
+                                 : find_monthly_resampling(variable, RecordAveraging::kUnstrided);
     for (const SelectedRecord* record : records) {
       if (evidence.empty() && !record->date.empty() &&
           plan_.calendar.get_date(record->stamp).day != 1) {
@@ -204,15 +207,15 @@ bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) 
 }
 
 // ncwa leaves the middle of the year if it averages a whole cycle.
-bool is_mean_of_cycle(const OceanField& field, const RecordTimes& times) {
+bool is_mean_of_cycle(const RecordTimes& times) {
   const RecordTime& record = times.records.front();
   const double month = times.calendar.convert_to_month_number(record.stamp);
   return record.method == TimeMethod::kStatistic && std::abs(std::remainder(month - 6, 12)) < 0.1 &&
-         !has_time_selection(field.source.get_variable());
+         !times.has_time_selection;
 }
 
 InputResult<Decision> locate_initial_record(const OceanField& field, size_t record_index,
-                                            double spacing_360_days) {
+                                            std::optional<DisplacedDate>& displaced_date) {
   // The neighbouring records show the length of the interval.
   const size_t first_index = record_index == 0 ? 0 : record_index - 1;
   const size_t end_index = std::clamp<size_t>(field.source.get_length(kTime), 1, record_index + 2);
@@ -233,7 +236,7 @@ InputResult<Decision> locate_initial_record(const OceanField& field, size_t reco
   const KeyChoice stamp_choice = {"model", "start_date", fmt::format("\"{}\"", stamp),
                                   "or any other date of step 0"};
   if (times->is_cyclic_axis && !field.options.time_reading && field.source.has_unnamed_time()) {
-    if (is_mean_of_cycle(field, *times)) return Decision();
+    if (is_mean_of_cycle(*times)) return Decision();
     return InputError(
         make_error(ErrorCode::kInvalidArgument,
                    "the scalar {} may be the record's time of year, or remain of a mean",
@@ -242,20 +245,17 @@ InputResult<Decision> locate_initial_record(const OceanField& field, size_t reco
   }
   const InputResult<RecordCentres> centres = locate_record_centres(*times, field.options, index);
   if (centres) {
-    if (const std::optional<std::string> date = find_displaced_date(
-            times->calendar, centres->records[index].day_number, 0.05 * spacing_360_days)) {
-      return InputError(
-          {ErrorCode::kInvalidArgument, "its calendar 360_day has other months than the model's"},
-          {{"model", "start_date", fmt::format("\"{}\"", *date),
-            "where the forcing of the record's date applies"}});
-    }
+    displaced_date = find_displaced_date(times->calendar, centres->records[index].day_number);
     return Decision{format_start_date(times->calendar, centres->records[index].day_number),
                     fmt::format("initial_temperature lies at {}: {}", centres->decision.reading,
                                 centres->decision.source)};
   }
   InputError error = centres.error();
   error.choices.insert(error.choices.begin(), stamp_choice);
-  error.remedy.clear();
+  error.remedy = times->record_averaging == RecordAveraging::kNone
+                     ? ""
+                     : "The history has a mean by ncra or ncwa, which also averages the stamps. If "
+                       "it spans several years, set a start_date in the month of its records.";
   return error;
 }
 
@@ -278,10 +278,10 @@ InputResult<InputPlan> plan_input(const OceanField& field) {
 }
 
 InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan,
-                                        double spacing_360_days) {
+                                        std::optional<DisplacedDate>& displaced_date) {
   if (!field.source.has_time_coordinate() && !field.options.time_reading) return Decision();
   InputResult<Decision> date =
-      locate_initial_record(field, plan.records.front().index, spacing_360_days);
+      locate_initial_record(field, plan.records.front().index, displaced_date);
   if (date) return date;
   return add_input_context(field.options,
                            date.error().add_context("the date of step 0 is unknown"));

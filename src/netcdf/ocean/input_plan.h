@@ -3,6 +3,7 @@
 #pragma once
 
 #include "netcdf/ocean/record_selection.h"
+#include "netcdf/time/time_axis.h"
 
 namespace parareal::netcdf {
 
@@ -12,9 +13,8 @@ InputResult<InputPlan> plan_input(const OceanField& field);
 
 // Returns the date of the one record of `plan`, as the reading of a Decision on model.start_date.
 // It is empty if the file gives the record none. An error always has choices.
-// `spacing_360_days` is the shortest spacing of the job's forcing in the calendar 360_day, or
-// infinite.
+// It sets `displaced_date` as find_displaced_date.
 InputResult<Decision> read_initial_date(const OceanField& field, const InputPlan& plan,
-                                        double spacing_360_days);
+                                        std::optional<DisplacedDate>& displaced_date);
 
 }  // namespace parareal::netcdf

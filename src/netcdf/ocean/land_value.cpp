@@ -13,9 +13,13 @@ constexpr double kMaxLandValueJumpK = 2;
 constexpr double kMaxUnconfirmedJumpK = 0.5;
 // The solar constant changes by 24 W/m^2 per degree at sunrise, and a diagonal is longer.
 constexpr double kMaxSunriseGradientWM2PerDegree = 35;
+// The same for a mean of at least a day, at the edge of the polar night.
+constexpr double kMaxPolarGradientWM2PerDegree = 7;
+
+}  // namespace
 
 // Is empty until a number is added.
-struct ValueRange {
+struct LandValueLocator::ValueRange {
   double minimum = NAN;
   double maximum = NAN;
 
@@ -28,17 +32,17 @@ struct ValueRange {
   double measure_distance(double value) const { return std::max(minimum - value, value - maximum); }
 };
 
-}  // namespace
-
 LandValueLocator::LandValueLocator(const OceanFieldType& type, const TargetGrid& grid,
                                    const WaterMask& water, const RegriddedField& masked,
-                                   const RegriddedField& unmasked, double value)
+                                   const RegriddedField& unmasked, double value,
+                                   std::span<const SelectedRecord> records)
     : type_(type),
       grid_(grid),
       water_(water),
       masked_(masked),
       unmasked_(unmasked),
       value_(value),
+      records_(records),
       columns_(list_columns(type, grid)) {}
 
 bool LandValueLocator::contains_value(size_t index) const {
@@ -92,9 +96,11 @@ double LandValueLocator::get_known_value(size_t index) const {
   return (is_open_water(index) ? unmasked_ : masked_).values[index];
 }
 
-// Whether the nearest known fluxes lie no further from the value than they vary, or than a sunrise
-// explains. `record_spread` is the range of the record's known fluxes.
-bool LandValueLocator::continues_flux(size_t index, double record_spread) const {
+// A flux equals the value exactly only where it is cut off there, as sunlight is at night. That
+// needs the value among the nearest known fluxes, or a record that lies on one side of it, and
+// comes as near to it as a sunrise explains. `record_range` is that of the record's known fluxes.
+bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_range) const {
+  bool has_known_value = false;
   const int64_t nx = std::ssize(grid_[kLongitude]), ny = std::ssize(grid_[kLatitude]);
   const auto point = static_cast<int64_t>(index % water_.size());
   const auto measure_range = [&](int64_t radius) {
@@ -103,7 +109,9 @@ bool LandValueLocator::continues_flux(size_t index, double record_spread) const 
          y < std::min(point / nx + radius + 1, ny); ++y) {
       for (int64_t x = std::max<int64_t>(point % nx - radius, 0);
            x < std::min(point % nx + radius + 1, nx); ++x) {
-        range.add_value(get_known_value(index - point + y * nx + x));
+        const double flux = get_known_value(index - point + y * nx + x);
+        range.add_value(flux);
+        has_known_value |= flux == value_;
       }
     }
     return range;
@@ -116,15 +124,18 @@ bool LandValueLocator::continues_flux(size_t index, double record_spread) const 
     if (grid_[kind].size() > 1)
       cell_degrees = std::max(cell_degrees, grid_[kind][1] - grid_[kind][0]);
   }
+  if (range.is_empty() || has_known_value) return true;
+  const bool is_daily = records_[index / water_.size()].get_interval_s() >= kSecondsPerDay;
   const double sunrise_change =
-      kMaxSunriseGradientWM2PerDegree * cell_degrees * static_cast<double>(radius);
-  return range.is_empty() ||
+      (is_daily ? kMaxPolarGradientWM2PerDegree : kMaxSunriseGradientWM2PerDegree) * cell_degrees *
+      static_cast<double>(radius);
+  return record_range.measure_distance(value_) >= 0 &&
          range.measure_distance(value_) <=
-             std::max(range.maximum - range.minimum, std::min(sunrise_change, record_spread));
+             std::min(sunrise_change, record_range.maximum - record_range.minimum);
 }
 
-bool LandValueLocator::may_be_data(size_t index, double record_spread) const {
-  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_spread);
+bool LandValueLocator::may_be_data(size_t index, const ValueRange& record_range) const {
+  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_range);
   return type_.quantity == Quantity::kTemperature &&
          measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
 }
@@ -178,7 +189,7 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
-    } else if (may_be_data(index, range.maximum - range.minimum)) {
+    } else if (may_be_data(index, range)) {
       plausible_indexes.push_back(index);
     } else {
       land_index = index;

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "netcdf/ocean/record_selection.h"
 #include "netcdf/ocean/water_mask.h"
 
 namespace parareal::netcdf {
@@ -13,9 +14,10 @@ namespace parareal::netcdf {
 class LandValueLocator {
  public:
   // `masked` and `unmasked` are the same records, with and without `value` as a missing value.
-  // `value` is in the model's units.
+  // `value` is in the model's units. `records` give their intervals.
   LandValueLocator(const OceanFieldType& type, const TargetGrid& grid, const WaterMask& water,
-                   const RegriddedField& masked, const RegriddedField& unmasked, double value);
+                   const RegriddedField& masked, const RegriddedField& unmasked, double value,
+                   std::span<const SelectedRecord> records);
 
   // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
   // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
@@ -27,13 +29,15 @@ class LandValueLocator {
   std::optional<std::string> find_isolated_temperature() const;
 
  private:
+  struct ValueRange;
+
   // An index counts through all records.
   bool contains_value(size_t index) const;
   bool consists_of_value(size_t index) const;
   bool is_open_water(size_t index) const;
   bool is_data(size_t index) const;
-  bool may_be_data(size_t index, double record_spread) const;
-  bool continues_flux(size_t index, double record_spread) const;
+  bool may_be_data(size_t index, const ValueRange& record_range) const;
+  bool continues_flux(size_t index, const ValueRange& record_range) const;
   double get_known_value(size_t index) const;
   Result<void> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
@@ -46,6 +50,7 @@ class LandValueLocator {
   const RegriddedField& masked_;
   const RegriddedField& unmasked_;
   double value_;
+  std::span<const SelectedRecord> records_;
   std::vector<size_t> columns_;
 };
 

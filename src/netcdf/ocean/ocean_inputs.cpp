@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "common/digest.h"
 #include "netcdf/ocean/dry_volume.h"
 #include "netcdf/ocean/field_reader.h"
 #include "netcdf/ocean/input_plan.h"
@@ -40,10 +41,11 @@ bool is_part_of_grid(const TargetGrid& axes, const TargetGrid& grid) {
 class OceanReader {
  public:
   OceanReader(KeyResolver& keys, const InputArrays& existing_arrays, const SeriesConsumer& series,
-              ModelInputs& result)
+              const StoredLayers& stored_layers, ModelInputs& result)
       : keys_(keys),
         existing_arrays_(existing_arrays),
         series_(series),
+        stored_layers_(stored_layers),
         result_(result),
         grid_(get_existing_grid(existing_arrays)),
         basin_(get_existing_basin(existing_arrays)) {}
@@ -115,9 +117,10 @@ class OceanReader {
     if (!reference.type.has_depth && region->levels_m.empty()) region->levels_m = grid_[kDepth];
     const InputResult<TargetGrid> grid = make_target_grid(reference, *region);
     RETURN_IF_ERROR(grid);
-    const InputResult<Layers> layers =
-        select_layers(reference, *region, (*grid)[kDepth], is_new_grid());
+    InputResult<Layers> layers = select_layers(reference, *region, (*grid)[kDepth], is_new_grid());
     RETURN_IF_ERROR(layers);
+    if (region->max_depth_m && !stored_layers_.has_edges(layers->edges_m))
+      cut_last_layer((*grid)[kDepth], *region->max_depth_m, *layers);
     for (const AxisKind kind : {kDepth, kLatitude, kLongitude})
       add_axis(kAxisNames[kind], (*grid)[kind]);
     add_axis("depth_bounds", layers->edges_m);
@@ -213,17 +216,6 @@ class OceanReader {
     });
   }
 
-  // See read_initial_date.
-  double find_spacing_360_days() const {
-    double spacing_days = INFINITY;
-    for (const Input& input : inputs_) {
-      const std::vector<double> times = list_record_times(input.plan);
-      if (input.plan.calendar.get_kind() == Calendar::k360Day && times.size() > 1)
-        spacing_days = std::min(spacing_days, 365 * compute_median_spacing(times));
-    }
-    return spacing_days;
-  }
-
   InputResult<void> add_array(const Input& input) {
     const OceanField& field = input.field;
     const std::string& name = field.options.name;
@@ -253,7 +245,12 @@ class OceanReader {
     result_.arrays[name] = {shape, std::move(values)};
     if (name == "initial_temperature") {
       basin_.initial_temperature = result_.arrays[name].values;
-      result_.initial_date = read_initial_date(field, input.plan, find_spacing_360_days());
+      std::optional<DisplacedDate> displaced;
+      result_.initial_date = read_initial_date(field, input.plan, displaced);
+      if (displaced) {
+        result_.report["inputs"][name]["displaced_date"] = {
+            {"start_date", displaced->start_date}, {"distance_days", displaced->distance_days}};
+      }
     }
     return {};
   }
@@ -324,6 +321,7 @@ class OceanReader {
   KeyResolver& keys_;
   const InputArrays& existing_arrays_;
   const SeriesConsumer& series_;
+  const StoredLayers& stored_layers_;
   ModelInputs& result_;
   std::vector<Input> inputs_;  // In the order of kOceanFieldTypes, so the first gives the grid.
   TargetGrid grid_;
@@ -333,13 +331,20 @@ class OceanReader {
 
 }  // namespace
 
+bool StoredLayers::has_edges(std::span<const double> edges_m) const {
+  return bounds_sha256 &&
+         (bounds_sha256->empty() || *bounds_sha256 == format_hex(compute_digest(edges_m)));
+}
+
 Result<ModelInputs> read_ocean_inputs(json& model_table, const std::filesystem::path& job_directory,
-                                      const InputArrays& grid, const SeriesConsumer& series) {
+                                      const InputArrays& grid, const SeriesConsumer& series,
+                                      const StoredLayers& stored_layers) {
   const auto read = [&](const json& tables, KeyResolver& keys,
                         ModelInputs& result) -> Result<void> {
     const bool is_region_given = model_table.erase("region") > 0;
     if (!tables.empty())
-      return OceanReader(keys, grid, series, result).read_inputs(tables, is_region_given);
+      return OceanReader(keys, grid, series, stored_layers, result)
+          .read_inputs(tables, is_region_given);
     if (!is_region_given) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "model.region selects part of the input files; expected model.inputs too");

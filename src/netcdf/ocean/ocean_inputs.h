@@ -1,12 +1,26 @@
 // The inputs of ocean-heat.
 #pragma once
 
+#include <optional>
+#include <span>
+#include <string>
+
 #include "netcdf/input/model_inputs.h"
 
 namespace parareal::netcdf {
 
 // The array that accompanies `bathymetry`: the share of each column's area that lies in the water.
 inline constexpr const char* kWetFractionName = "wet_fraction";
+
+// The layers of the run, restart file or data set that a job builds on. They stay, even if they
+// end below model.region.max_depth_m.
+struct StoredLayers {
+  // Of the array depth_bounds. It is empty if the layers end midway between the levels.
+  std::optional<std::string> bounds_sha256;
+
+  // Whether a job with `edges_m`, as in Layers, has or inherits these layers.
+  bool has_edges(std::span<const double> edges_m) const;
+};
 
 // As read_plain_inputs, but also removes the key `region`. The fields are converted to one grid, to
 // canonical axis order and to SI units, and the result also holds that grid's coordinates
@@ -19,6 +33,7 @@ inline constexpr const char* kWetFractionName = "wet_fraction";
 Result<ModelInputs> read_ocean_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
                                       const InputArrays& grid = {},
-                                      const SeriesConsumer& series = {});
+                                      const SeriesConsumer& series = {},
+                                      const StoredLayers& stored_layers = {});
 
 }  // namespace parareal::netcdf

@@ -30,10 +30,16 @@ json describe_records(const InputPlan& plan) {
       example["interval"] =
           json::array({format_time(interval->first), format_time(interval->last)});
   }
-  return {{"kind", first_year < 1 ? "cyclic" : "dated"},
-          {"count", count},
-          {"max_gap_days", round_coordinate(365 * max_gap_years)},
-          {"examples", examples}};
+  json description{{"kind", first_year < 1 ? "cyclic" : "dated"},
+                   {"count", count},
+                   {"max_gap_days", round_coordinate(365 * max_gap_years)},
+                   {"examples", examples}};
+  if (plan.calendar.get_kind() == Calendar::k360Day) {
+    std::vector<double> years(records.size());
+    std::ranges::transform(records, years.begin(), &SelectedRecord::time);
+    description["spacing_360_days"] = 365 * compute_median_spacing(years);
+  }
+  return description;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "netcdf/file/text.h"
 #include "netcdf/time/stamp_checks.h"
 #include "netcdf/time/time_axis.h"
 
@@ -137,6 +138,16 @@ InputResult<InputPlan> select_records(const OceanField& field) {
       field.source.has_time_coordinate() || std::ranges::any_of(*files, [](const FileRange& file) {
         return file.first_date.has_value();
       });
+  // Those of ERA5 also give a steady flux its period and sign.
+  if (const InputOptions& options = field.options;
+      field.type.can_vary_in_time && !has_dates && records.size() == ranges->size() &&
+      options.time_reading &&
+      !contains_any(normalize_spelling(options.key_sources.at("time_stamp")), {"era5"})) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} has no effect, because the variable has no time coordinate and is "
+                      "steady; expected a variable with one, or no such key",
+                      options.key_sources.at("time_stamp"));
+  }
   if (!field.type.can_vary_in_time || (!has_dates && records.size() == ranges->size()) ||
       (records.size() == 1 && accepts_steady_record(field.options))) {
     return InputPlan{records};

@@ -10,6 +10,8 @@
 namespace parareal::netcdf {
 namespace {
 
+constexpr double kDepthTolerance = 1e-4;  // Relative; it covers the rounding to float.
+
 // The centres of the equal cells that tile `limits` with a width closest to `resolution`.
 std::vector<double> make_regular_coordinates(Interval limits, double resolution) {
   const double extent = limits.last - limits.first;
@@ -23,7 +25,7 @@ std::vector<double> make_regular_coordinates(Interval limits, double resolution)
 
 // A coordinate that was rounded to float or to two decimals may miss a limit by this much.
 double compute_limit_tolerance(AxisKind kind, const Axis& axis, Interval limits) {
-  if (kind == kDepth) return 1e-4 * limits.last;
+  if (kind == kDepth) return kDepthTolerance * limits.last;
   if (axis.coordinates.size() < 2) return 0;
   return std::min(0.005, 0.05 * (axis.coordinates[1] - axis.coordinates[0]));
 }
@@ -155,6 +157,17 @@ InputResult<TargetGrid> make_target_grid(const OceanField& reference, const Regi
     grid[kind] = *std::move(coordinates);
   }
   return grid;
+}
+
+void cut_last_layer(std::span<const double> levels_m, double max_depth_m, Layers& layers) {
+  if (levels_m.empty()) return;
+  std::vector<double> edges_m = ocean_heat::make_depth_axis(levels_m, layers.edges_m).faces_m;
+  const double bottom_m = std::max(max_depth_m, levels_m.back());
+  if (edges_m.back() <= (1 + kDepthTolerance) * bottom_m || bottom_m <= edges_m[edges_m.size() - 2])
+    return;
+  edges_m.back() = bottom_m;
+  layers.edges_m = std::move(edges_m);
+  layers.decision.reading += ", down to max_depth_m";
 }
 
 InputResult<Layers> select_layers(const OceanField& reference, const Region& region,

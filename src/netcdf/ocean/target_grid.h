@@ -22,4 +22,7 @@ struct Layers {
 InputResult<Layers> select_layers(const OceanField& reference, const Region& region,
                                   std::span<const double> levels_m, bool is_new_grid);
 
+// Ends the last layer of `levels_m` at `max_depth_m`, if it is deeper.
+void cut_last_layer(std::span<const double> levels_m, double max_depth_m, Layers& layers);
+
 }  // namespace parareal::netcdf

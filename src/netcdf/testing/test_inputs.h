@@ -47,7 +47,8 @@ class InputsTest : public TemporaryDirectoryTest {
     nlohmann::json table = model;
     const Result<ModelInputs> inputs = read_ocean_inputs(table, directory);
     RETURN_IF_ERROR(inputs);
-    if (!inputs->missing_keys.empty()) return refuse_missing_keys(inputs->missing_keys, {});
+    if (!inputs->missing_keys.empty())
+      return refuse_missing_keys(inputs->missing_keys, inputs->status);
     return inputs->arrays;
   }
 

@@ -108,8 +108,8 @@ class TimeRules {
     const bool uses_bounds =
         is_shifted && !std::ranges::all_of(times_.records, &RecordTime::has_bounds);
     for (const SparseRecord& sparse : sparse_records_) {
-      // A calendar period states the length of every record.
-      if (sparse.may_adjoin_gaps && !is_shifted) continue;
+      // A calendar period, or a period_s below a day, states the length of every record.
+      if (sparse.may_adjoin_gaps && (!is_shifted || locator_.has_stated_length())) continue;
       if (!ignores_spacing && !(uses_bounds && times_.records[sparse.index].bounds))
         return Error{ErrorCode::kInvalidArgument, describe_sparse_record(sparse)};
     }
@@ -230,7 +230,7 @@ class TimeRules {
       return !record.bounds || std::abs(record.bounds->last - record.stamp) < kSecondDays;
     };
     if (is_hourly()) return std::ranges::all_of(times_.records, is_stamped_at_end);
-    return !times_.is_resampled && locator_.locate_records(TimeReading::kMonth) &&
+    return times_.monthly_resampling.empty() && locator_.locate_records(TimeReading::kMonth) &&
            std::ranges::all_of(times_.records, [&](const RecordTime& record) {
              return times_.calendar.get_date(record.stamp).day == 1;
            });

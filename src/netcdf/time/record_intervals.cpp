@@ -129,9 +129,7 @@ Result<RecordCentre> IntervalLocator::shift_to_centre(const RecordTime& record,
         times_.calendar.convert_from_month_number(limit + offset / 2) - record.zone_days,
         locate_months(record, limit, limit + offset).interval};
   }
-  // A daily mean of hourly accumulations has their period, and still stands for its day.
-  if (period_days_ > 0 && spacing_days_ < 0.99)
-    return locate_interval(stamp, stamp + direction * period_days_);
+  if (has_stated_length()) return locate_interval(stamp, stamp + direction * period_days_);
   if (spacing_days_ == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the only record has no bounds; expected its length in period_s");

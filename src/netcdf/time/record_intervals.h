@@ -37,6 +37,9 @@ class IntervalLocator {
   IntervalLocator(const RecordTimes& times, const InputOptions& options);
 
   // The median between distinct stamps; 0 if there is only one.
+  // Whether period_s is the length of a record that is stamped at a limit. A daily mean of hourly
+  // accumulations has their period, and still stands for its day.
+  bool has_stated_length() const { return period_days_ > 0 && spacing_days_ < 0.99; }
   double get_spacing_days() const { return spacing_days_; }
   // Fails if the records lack the spacing or the bounds that `reading` needs.
   Result<std::vector<RecordCentre>> locate_records(TimeReading reading) const;

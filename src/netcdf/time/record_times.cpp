@@ -160,6 +160,8 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const Calendar& calendar = stamps->calendar;
   // COARDS reserves the year 0 for climatologies.
   const bool is_in_year_zero = calendar.get_date(stamps->day_numbers[0]).year == 0;
+  const RecordAveraging averaging =
+      identify_record_averaging(variable, time, calendar.get_date(stamps->day_numbers[0]).year);
   RecordTimes times{
       .calendar = calendar,
       .records = {},
@@ -170,14 +172,16 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       .has_running_mean_history = has_history_of(variable, {"runmean,", "runavg,", "runsum,"}),
       .has_climatology_history = has_history_of(
           variable, {"ydaymean", "ydayavg", "ymonmean", "ymonavg", "yseasmean", "yseasavg"}),
-      .record_averaging = identify_record_averaging(variable),
-      .is_resampled = !find_monthly_resampling(variable).empty(),
+      .record_averaging = averaging,
+      .has_time_selection = has_time_selection(variable, time),
+      .monthly_resampling = find_monthly_resampling(variable, averaging),
       .is_upward = variable.get_normalized_attribute("positive") == "up",
       .coordinate_source = "coordinate " + time.get_name(),
       .climatology_source = find_climatology_attribute(variable, time)};
   if (times.climatology_source.empty() && (stamps->are_times_of_year || is_in_year_zero)) {
     times.climatology_source =
         times.coordinate_source + (is_in_year_zero ? " in the year 0" : " of times of year");
+    if (coordinate.year) times.year_source = "coordinate " + coordinate.year->get_name();
   }
   const TimeMethod method = identify_time_method(variable, time);
   for (const double stamp : stamps->day_numbers)
@@ -204,7 +208,8 @@ RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
     times.has_running_mean_history |= part.has_running_mean_history;
     times.has_climatology_history |= part.has_climatology_history;
     times.record_averaging = std::max(times.record_averaging, part.record_averaging);
-    times.is_resampled |= part.is_resampled;
+    if (!part.monthly_resampling.empty()) times.monthly_resampling = part.monthly_resampling;
+    if (!part.year_source.empty()) times.year_source = part.year_source;
     times.is_upward |= part.is_upward;
     if (part.climatology_source.empty()) times.climatology_source.clear();
     if (!part.bounds_error.empty()) times.bounds_error = part.bounds_error;

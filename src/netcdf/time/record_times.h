@@ -34,11 +34,13 @@ struct RecordTimes {
   bool has_running_mean_history;
   bool has_climatology_history;
   RecordAveraging record_averaging;
-  bool is_resampled;  // See find_monthly_resampling.
-  bool is_upward;     // The attribute `positive` says so.
-  // Each is the source of a Decision. The last two are empty if the files declare no such thing.
+  bool has_time_selection;
+  std::string monthly_resampling;  // See find_monthly_resampling.
+  bool is_upward;                  // The attribute `positive` says so.
+  // Each is the source of a Decision. The last three are empty if the files declare no such thing.
   std::string coordinate_source;
   std::string climatology_source;
+  std::string year_source = {};  // The scalar coordinate that gives times of year a year.
   std::string bounds_source = {};
   std::string bounds_error = {};  // Why the declared bounds cannot be read, or empty.
 };

@@ -140,6 +140,13 @@ InputResult<Repetition> decide_repetition(const RecordTimes& times, const InputO
   if (options.repeat) return Repetition{*options.repeat, options.key_sources.at("repeat")};
   const double spacing_days = compute_median_spacing(list_stamps(times));
   const bool may_be_cycle = fits_annual_cycle(times, spacing_days);
+  if (!times.year_source.empty()) {
+    return InputError(make_error(ErrorCode::kInvalidArgument,
+                                 "the {} gives times of year, but the {} limits them to one year",
+                                 times.coordinate_source, times.year_source),
+                      {options.make_choice("repeat", "true", "the records apply in every year")},
+                      "Otherwise replace both by one coordinate with dates.");
+  }
   if (!times.climatology_source.empty()) {
     if (may_be_cycle) return Repetition{true, times.climatology_source};
     return InputError(make_error(ErrorCode::kInvalidArgument,
@@ -168,15 +175,14 @@ InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
                    : make_dated_axis(years, centres, options);
 }
 
-std::optional<std::string> find_displaced_date(const Calendar& calendar, double day_number,
-                                               double tolerance_days) {
+std::optional<DisplacedDate> find_displaced_date(const Calendar& calendar, double day_number) {
   if (calendar.get_kind() != Calendar::k360Day) return std::nullopt;
   const double kept_number =
       kModelCalendar.get_day_number(limit_to_model_days(calendar.get_date(day_number)));
   const double record_number =
       kModelCalendar.convert_from_month_number(calendar.convert_to_month_number(day_number));
-  if (std::abs(record_number - kept_number) <= tolerance_days) return std::nullopt;
-  return format_start_date(kModelCalendar, record_number);
+  return DisplacedDate{format_start_date(kModelCalendar, record_number),
+                       std::abs(record_number - kept_number)};
 }
 
 std::string format_start_date(const Calendar& calendar, double day_number) {

@@ -25,10 +25,14 @@ InputResult<Repetition> decide_repetition(const RecordTimes& times, const InputO
 InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
                                    const InputOptions& options);
 
-// A record of 360_day keeps its position in the month, and a start date its day. Returns the start
-// date at which such a record applies, if the two differ by more than `tolerance_days`.
-std::optional<std::string> find_displaced_date(const Calendar& calendar, double day_number,
-                                               double tolerance_days);
+struct DisplacedDate {
+  std::string start_date;  // At which the record applies.
+  double distance_days;    // From the start date that keeps the record's day.
+};
+
+// A record of 360_day keeps its position in the month, and a start date its day. Returns nullopt
+// for another calendar.
+std::optional<DisplacedDate> find_displaced_date(const Calendar& calendar, double day_number);
 
 // Returns a valid model.start_date.
 std::string format_start_date(const Calendar& calendar, double day_number);

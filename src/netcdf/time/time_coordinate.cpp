@@ -52,10 +52,11 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
     return other.length == 1 || (dimension != nullptr && other == *dimension);
   };
   std::vector<Variable> candidates;
-  std::optional<Variable> forecast_period;
+  std::optional<Variable> forecast_period, year;
   for (const Variable& coordinate : coordinates) {
     if (!std::ranges::all_of(coordinate.get_dimensions(), is_time_or_constant)) continue;
     if (is_forecast_period(coordinate)) forecast_period = coordinate;
+    if (is_one_of(normalize_spelling(coordinate.get_name()), {"year", "years"})) year = coordinate;
     if (identify_axis({}, coordinate) == kTime &&
         (dimension == nullptr || dimension->length == 1 || coordinate.has_dimension(*dimension))) {
       candidates.push_back(coordinate);
@@ -66,7 +67,7 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
     return rank_coordinate(variable, dimension, coordinate);
   };
   std::ranges::stable_sort(candidates, std::greater(), get_rank);
-  TimeCoordinate result{candidates.front()};
+  TimeCoordinate result{.time = candidates.front(), .year = year};
   if (is_forecast_start(result.time)) result.forecast_period = forecast_period;
   result.may_be_lead_time =
       is_forecast_period(result.time) || has_lead_time_name(result.time) ||

@@ -17,6 +17,7 @@ struct TimeCoordinate {
   std::vector<Variable> alternatives = {};
   // Unless `time` has dates, it counts from the start of a forecast, and not from that of the year.
   bool may_be_lead_time = false;
+  std::optional<Variable> year = {};  // A constant year, as xarray's groupby leaves one.
 };
 
 // `coordinates` are those of `variable`, and `dimension` is its time dimension or null.

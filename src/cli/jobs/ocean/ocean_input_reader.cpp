@@ -76,6 +76,7 @@ ReportedInputs get_reported_inputs(const ConvertedInputs& inputs) {
 }
 
 Result<ConvertedInputs> read_files(const OceanBasin& basin, const netcdf::InputArrays& grid,
+                                   const netcdf::StoredLayers& stored_layers,
                                    const std::filesystem::path& job_directory, InputCache& cache,
                                    json& table, LoadedJob& job) {
   const auto read = [&](json& selection, SeriesWriter& writer) -> Result<netcdf::ModelInputs> {
@@ -83,8 +84,9 @@ Result<ConvertedInputs> read_files(const OceanBasin& basin, const netcdf::InputA
     OceanSeriesEncoder encoder(basin, writer);
     Result<netcdf::ModelInputs> inputs = netcdf::read_ocean_inputs(
         selection, job_directory, grid,
-        writer.make_consumer(std::bind_front(&OceanSeriesEncoder::encode_streams, &encoder)));
-    if (!inputs || encoder.get_adjustment_sizes().empty()) return inputs;
+        writer.make_consumer(std::bind_front(&OceanSeriesEncoder::encode_streams, &encoder)),
+        stored_layers);
+    if (!inputs || !inputs->status || encoder.get_adjustment_sizes().empty()) return inputs;
     const AdjustmentSummary summary = summarize_adjustment(encoder.get_adjustment_sizes());
     const AdjustmentLimits limits = list_adjustment_limits(given_table);
     report_adjustment(summary, limits, inputs->report);
@@ -92,6 +94,7 @@ Result<ConvertedInputs> read_files(const OceanBasin& basin, const netcdf::InputA
     return inputs;
   };
   json context{{"keys", basin.keys}, {"ignores_depth_bounds", basin.ignores_depth_bounds}};
+  if (stored_layers.bounds_sha256) context["bounds_sha256"] = *stored_layers.bounds_sha256;
   if (!table.value("inputs", json()).empty()) {
     for (const auto& [name, array] : basin.arrays)
       context["basin"][name] = format_hex(compute_digest(array.values));
@@ -143,7 +146,13 @@ Result<ConvertedInputs> collect_ocean_inputs(const ContinuationSource& source,
       table["region"] = inputs->region;
   }
 
-  const Result<ConvertedInputs> files = read_files(basin, grid, job_directory, cache, table, job);
+  netcdf::StoredLayers stored_layers;
+  if (const json& entries = earlier_job ? earlier_inputs : inputs->entries;
+      entries.contains("depth")) {
+    stored_layers.bounds_sha256 = entries.value(json::json_pointer("/depth_bounds/sha256"), "");
+  }
+  const Result<ConvertedInputs> files =
+      read_files(basin, grid, stored_layers, job_directory, cache, table, job);
   RETURN_IF_ERROR(files);
   if (has_data_set && !is_run_continued)
     RETURN_IF_ERROR(require_equal_basin(*inputs, basin.arrays, *files));

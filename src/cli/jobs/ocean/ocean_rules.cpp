@@ -20,6 +20,28 @@ namespace {
 using nlohmann::json;
 using Kind = ContinuationSource::Kind;
 
+// Fails if the date of the initial temperature misses its forcing of the calendar 360_day by over
+// 5% of a spacing. Each may come from a file or a data set.
+netcdf::InputResult<netcdf::Decision> get_initial_date(const netcdf::ModelInputs& inputs) {
+  const json reports = inputs.report.value("inputs", json::object());
+  const json displaced =
+      reports.value(json::json_pointer("/initial_temperature/displaced_date"), json());
+  if (!inputs.initial_date || displaced.is_null()) return inputs.initial_date;
+  for (const json& report : reports) {
+    const json spacing_days = report.value(json::json_pointer("/records/spacing_360_days"), json());
+    if (spacing_days.is_null() ||
+        displaced.at("distance_days") <= 0.05 * spacing_days.get<double>())
+      continue;
+    return netcdf::InputError(
+        {ErrorCode::kInvalidArgument,
+         "model.inputs.initial_temperature: the date of step 0 is unknown: its calendar 360_day "
+         "has other months than the model's"},
+        {{"model", "start_date", displaced.at("start_date").dump(),
+          "where the forcing of the record's date applies"}});
+  }
+  return inputs.initial_date;
+}
+
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
 // its own.
 void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, LoadedJob& job) {
@@ -33,16 +55,17 @@ void apply_initial_date(const netcdf::ModelInputs& inputs, json& document, Loade
   if (document["model"].contains("start_date")) return;
   const json first_step = document.value("first_step", json(0));
   netcdf::Decision date;
-  if (inputs.initial_date) {
-    date = *inputs.initial_date;
+  const netcdf::InputResult<netcdf::Decision> initial_date = get_initial_date(inputs);
+  if (initial_date) {
+    date = *initial_date;
   } else {
     const netcdf::KeyChoice& choice =
-        job.missing_keys.emplace_back(inputs.initial_date.error()).choices.at(0);
+        job.missing_keys.emplace_back(initial_date.error()).choices.at(0);
     CHECK(choice.key == "start_date", "the first choice sets key={}", choice.key);
     date = {json::parse(choice.value), "assumed key start_date"};
   }
   if (date.reading.empty()) return;
-  if (first_step != 0 && inputs.initial_date) {
+  if (first_step != 0 && initial_date) {
     job.missing_keys.emplace_back(
         make_error(
             ErrorCode::kInvalidArgument,

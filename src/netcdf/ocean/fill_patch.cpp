@@ -1,0 +1,101 @@
+#include "netcdf/ocean/fill_patch.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <vector>
+
+namespace parareal::netcdf {
+namespace {
+
+// Covers the rounding of 273.15 to float, and that of an interpolation.
+constexpr double kZeroTolerance = 1e-4;
+constexpr double kEqualityTolerance = 1e-11;
+constexpr Interval kFreezingRangeDegC = {-2.05, -1.6};
+
+struct Patch {
+  std::vector<size_t> cells;
+  std::vector<double> rim_values;  // Of the adjacent cells.
+  bool has_several_rows = false;
+  bool has_several_columns = false;
+  bool is_on_edge = false;
+};
+
+// The cells of `level` that have the value of `first_cell`, and are connected to it.
+Patch collect_patch(std::span<const double> level, size_t nx, size_t first_cell,
+                    std::vector<bool>& is_visited) {
+  Patch patch{{first_cell}, {}};
+  is_visited[first_cell] = true;
+  const auto visit_cell = [&](bool exists, size_t cell, bool& is_extended) {
+    patch.is_on_edge |= !exists;
+    if (!exists) return;
+    if (!(std::abs(level[cell] - level[first_cell]) <= kEqualityTolerance)) {
+      patch.rim_values.push_back(level[cell]);
+      return;
+    }
+    is_extended = true;
+    if (!is_visited[cell]) patch.cells.push_back(cell);
+    is_visited[cell] = true;
+  };
+  for (size_t visited_count = 0; visited_count < patch.cells.size();) {
+    const size_t cell = patch.cells[visited_count++];
+    visit_cell(cell % nx > 0, cell - 1, patch.has_several_columns);
+    visit_cell(cell % nx + 1 < nx, cell + 1, patch.has_several_columns);
+    visit_cell(cell >= nx, cell - nx, patch.has_several_rows);
+    visit_cell(cell + nx < level.size(), cell + nx, patch.has_several_rows);
+  }
+  return patch;
+}
+
+bool is_missing(double value) { return std::isnan(value); }
+
+// Returns the smallest step at the rim of a patch of fill values, or 0 if `value` is none.
+double get_min_step(const OceanFieldType& type, double value, bool has_missing_value) {
+  if (type.quantity == Quantity::kHeatFlux) return value == 0 && !has_missing_value ? 35 : 0;
+  if (std::abs(value) < kZeroTolerance) return 2;
+  if (type.can_vary_in_time || has_missing_value) return 0;
+  return value < 0 && !kFreezingRangeDegC.contains(value) ? 5 : 0;
+}
+
+bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double min_step) {
+  const std::vector<double>& rim = patch.rim_values;
+  if (patch.cells.size() < 4 || !patch.has_several_rows || !patch.has_several_columns ||
+      rim.empty() || std::ranges::any_of(rim, is_missing)) {
+    return false;
+  }
+  if (quantity == Quantity::kHeatFlux
+          ? patch.is_on_edge
+          : value <= -kZeroTolerance && std::set(rim.begin(), rim.end()).size() < 3) {
+    return false;
+  }
+  // A temperature above those around it may be that of melting ice.
+  const auto is_step = [&](double other) {
+    return (quantity == Quantity::kHeatFlux ? std::abs(other) : other - value) > min_step;
+  };
+  return 2 * std::ranges::count_if(rim, is_step) > std::ssize(rim);
+}
+
+}  // namespace
+
+std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
+                                         const WaterMask& water, std::span<const double> records) {
+  if (type.is_on_edges || type.quantity == Quantity::kSpeed) return std::nullopt;
+  const size_t nx = grid[kLongitude].size(), level_size = nx * grid[kLatitude].size();
+  for (size_t offset = 0; offset < records.size(); offset += level_size) {
+    const std::span level = records.subspan(offset, level_size);
+    const size_t first_point = offset % water.size();
+    const bool has_missing_value = std::ranges::any_of(level, is_missing);
+    std::vector<bool> is_visited(level_size);
+    for (size_t cell = 0; cell < level_size; ++cell) {
+      if (is_visited[cell] || water[first_point + cell].wet_fraction == 0) continue;
+      const double min_step = get_min_step(type, level[cell], has_missing_value);
+      if (min_step == 0) continue;
+      const Patch patch = collect_patch(level, nx, cell, is_visited);
+      if (is_fill_patch(type.quantity, patch, level[cell], min_step))
+        return FillPatch{level[cell], first_point + cell, patch.cells.size()};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,118 @@
+"""Input files that are misread because a correct file has, or could have, the same content."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+from support.netcdf_files import (
+    CommandSolver,
+    make_dataset,
+    make_records,
+    read_flux,
+    read_initial_state,
+    write_basin,
+    write_flux,
+)
+from support.scenarios import assert_promise, known_issue
+
+AXES = {"lat": np.arange(40.0, 44), "lon": np.arange(10.0, 22)}
+FLUX_KEYS = {"units": "W/m2", "positive": "down", "land_value": 0}
+MONTHS = np.arange("2018-10", "2019-08", dtype="datetime64[M]").astype("datetime64[D]")
+
+
+@pytest.fixture
+def solver(tmp_path: Path) -> CommandSolver:
+    return CommandSolver(tmp_path)
+
+
+def read_coastal_fluxes(solver: CommandSolver, values: np.ndarray) -> np.ndarray:
+    """The job's first two columns are land."""
+    flux = solver.write_input(make_dataset(values, **AXES), **FLUX_KEYS)
+    inputs = write_basin(solver, np.where(AXES["lon"] < 12, np.nan, 10), **AXES)
+    return read_flux(solver, inputs | {"surface_heat_flux": flux})
+
+
+@known_issue("input-1")
+def test_trailing_mean_applies_at_its_centre(solver: CommandSolver) -> None:
+    dataset = make_records(MONTHS + 15, np.arange(10, 20))
+    solver.write_input(dataset.rolling(time=3).mean(keep_attrs=True).isel(time=slice(2, None)))
+    temperature = solver.read_forcing("2019-03-16")
+    assert_promise(abs(temperature - 15) < 0.1, temperature)
+
+
+@known_issue("input-11")
+def test_land_of_minus_one_beside_cold_water_needs_a_key(tmp_path: Path) -> None:
+    dataset = make_dataset(np.where(AXES["lon"] < 12, -1, AXES["lon"] / 10), **AXES)
+    messages = read_initial_state(tmp_path, dataset, exit_code=None)[1]
+    assert_promise("missing_value" in messages, "the land is water at -1 degC")
+
+
+@known_issue("input-100")
+def test_single_zero_fill_value_in_cold_water_needs_a_key(tmp_path: Path) -> None:
+    axis = np.arange(0.5, 40)
+    dataset = make_dataset(1, lat=axis, lon=axis)
+    dataset.thetao[0, 10, 10] = 0
+    messages = read_initial_state(tmp_path, dataset, exit_code=None)[1]
+    assert_promise("missing_value" in messages, "the island is water at 0 degC")
+
+
+@known_issue("input-120")
+def test_land_in_the_open_water_is_no_flux_of_zero(solver: CommandSolver) -> None:
+    fluxes = read_coastal_fluxes(solver, np.where(AXES["lon"] < 15, 0, -200))
+    assert_promise((fluxes[2:] == -200).all(), fluxes)
+
+
+@known_issue("input-124")
+def test_own_monthly_mean_of_hourly_energies_is_no_era5_product(solver: CommandSolver) -> None:
+    dataset = make_records(MONTHS, [3600 * 240] * len(MONTHS), units="J m-2")
+    flux = read_flux(solver, write_flux(solver, dataset, convention="era5-monthly-flux"))[0]
+    assert_promise(flux == 240, flux)
+
+
+@known_issue("input-230")
+def test_weekly_sum_among_daily_sums_keeps_its_length(solver: CommandSolver) -> None:
+    days = np.r_[0:20, 26, 33, 40:60]
+    energies = 100 * 86400 * np.diff(days, prepend=-1)
+    stamps = np.datetime64("2019-01-01") + days
+    dataset = make_records(stamps, energies, units="J m-2", positive="down")
+    inputs = write_flux(solver, dataset, time_stamp="end", period_s="interval", max_gap_days=8)
+    flux = read_flux(solver, inputs, "2019-01-30")[0]
+    assert_promise(flux == 100, flux)
+
+
+@known_issue("input-231")
+def test_floor_above_the_bathymetry_is_dry_in_polar_water(tmp_path: Path) -> None:
+    dataset = make_dataset(0.2, depth=[5.0, 15], **AXES)
+    dataset.thetao[1, 2, 5] = 0
+    dataset["deptho"] = (
+        xarray.full_like(dataset.thetao[0], 20).assign_attrs(units="m").drop_vars("depth")
+    )
+    result, _ = read_initial_state(tmp_path, dataset, {"land_value": 0, "max_dry_fraction": 0.5})
+    temperature = result.temperature[0, 1, 2, 5].item()
+    assert_promise(np.isnan(temperature), temperature)
+
+
+@known_issue("input-232")
+def test_night_reaches_a_bay_beside_a_wider_coast(solver: CommandSolver) -> None:
+    axes = {"lat": np.arange(40.0, 45), "lon": np.arange(10.0, 40)}
+    is_water = ((axes["lon"] >= 19) & (axes["lon"] < 38)) | (axes["lat"][:, None] == 42)
+    sunlight = np.maximum(0, 10 * (axes["lon"] - 13))
+    values = np.where(is_water & (axes["lon"] < 39), sunlight, 0)
+    flux = solver.write_input(make_dataset(values, **axes), **FLUX_KEYS)
+    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
+    surface = solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=4100)
+    assert_promise(abs(surface[2, 0] - 10) < 1e-7, 1e4 * (surface[2] - 10))
+
+
+@known_issue("input-233")
+def test_mean_of_januaries_without_years_in_its_history_starts_in_january(tmp_path: Path) -> None:
+    dataset = make_records(["2000-07-17"], [10]).assign_attrs(history="ncra a.nc b.nc input.nc")
+    result, _ = read_initial_state(tmp_path, dataset, {"convention": "monthly-means"})
+    assert_promise(result.time.values[0].month == 1, result.time.values)
+
+
+@known_issue("input-311")
+def test_land_beside_a_small_flux_of_one_sign_is_no_flux_of_zero(solver: CommandSolver) -> None:
+    fluxes = read_coastal_fluxes(solver, np.where(AXES["lon"] < 13, 0, 20 * (AXES["lon"] - 12)))
+    assert_promise(fluxes[2] == 20, fluxes)
