@@ -154,6 +154,8 @@ class SyntheticCluster(ThreadingHTTPServer):
         segments = url.path.split("/")[2:]
         if segments == ["cluster"]:
             return {"answering_node": "node-0", "nodes": self.nodes}
+        if segments == ["health"]:
+            return {"status": "ok"}
         if segments == ["data-sets"]:
             return self.data_set_list
         if segments == ["ensembles"]:

@@ -5,7 +5,7 @@ import signal
 import time
 
 from selenium.webdriver.common.keys import Keys
-from support.command_models import write_counter_job
+from support.command_models import COUNTER_SCRIPT, write_counter_job
 from support.harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.scenarios import SLEEPING_JOB, TINY_JOB, submit_to_node
@@ -63,6 +63,15 @@ def test_page_shows_a_viewer_the_output_of_a_slice_as_text(
     browser.wait_for_text("#log-text", "<b>step 0</b>")
     cluster.run("token", "revoke", "wall")
     browser.wait_for_text("#error-banner", "The token is wrong")
+
+
+def test_long_log_starts_with_a_marker_and_a_whole_line(browser, cluster, tmp_path):
+    script = COUNTER_SCRIPT + f"echo {'x' * 60}\n" * 5000
+    run_id = cluster.complete_run(write_counter_job(tmp_path / "job.toml", script=script))
+    open_run(browser, cluster, run_id)
+    browser.wait_for_text("#detail-message", "Complete")
+    browser.get_element("#log summary").click()
+    browser.wait_for_text("#log-text", f"parareal logs prints it.]\n{'x' * 60}\n")
 
 
 def test_page_follows_a_run_until_it_is_cancelled(browser, cluster, make_job):

@@ -49,7 +49,11 @@ export function isActive(run) {
 
 // How long before its deadline a run ends, or is expected to. NaN if that is unknown.
 export function getSlackMs(run) {
-  if (isActive(run)) return Math.min(1000 * run.slack_s, run.deadline_at_ms - Date.now());
+  if (isActive(run)) {
+    const remainingMs = run.deadline_at_ms - Date.now();
+    if ("slack_s" in run) return Math.min(1000 * run.slack_s, remainingMs);
+    return remainingMs < 0 ? remainingMs : NaN;
+  }
   return run.state === "complete" ? run.deadline_at_ms - run.finished_at_ms : NaN;
 }
 

@@ -17,7 +17,7 @@ export function renderErrorChart(run, slices) {
   const isExact = run.tolerance === 0 || run.scheme.method === "sequential";
   setText("error-title", units ? `Certified error (${units})` : "Certified error");
   renderLegend("error-legend", isExact ? {} : { bound: "bound", budget: "budget" });
-  getElement("error-note").hidden = !isExact;
+  getElement("error-note").hidden = !isExact || run.accepted_count === 0 || run.error_bound !== 0;
   getElement("error-chart").toggleAttribute("hidden", isExact);
   if (isExact) return;
   const yRange = [0, run.tolerance];

@@ -6,8 +6,15 @@ import { isStorageNode } from "./node_conditions.js";
 import { createNodeLinks } from "./node_links.js";
 import { listWarnings } from "./warnings.js";
 
-// Returns "" unless the runs are missing or stale while at most half of the nodes are alive.
-function describeLostMajority(clusterPoller, runPoller) {
+const MAX_UNSTATED_AGE_MS = 10_000;
+
+// Returns "" unless the node cannot check the token, or the runs are missing or stale while at most
+// half of the nodes are alive.
+function describeLostMajority({ clusterPoller, runPoller }) {
+  if (clusterPoller.error?.message.startsWith("cannot check the token")) {
+    return "it reaches no majority of the nodes that hold this token. The cluster's own token " +
+      "needs none";
+  }
   if (!clusterPoller.value || clusterPoller.isStale) return "";
   if (runPoller.value && !runPoller.isStale) return "";
   const members =
@@ -22,14 +29,16 @@ function describeAge(poller) {
 }
 
 // Returns the banner's content, which is empty while both pollers are current.
-function describeStaleness(clusterPoller, runPoller) {
-  const lostMajority = describeLostMajority(clusterPoller, runPoller);
+function describeStaleness(pollers) {
+  const { clusterPoller, runPoller, livenessPoller } = pollers;
+  const lostMajority = describeLostMajority(pollers);
   const poller =
     lostMajority ? runPoller : [clusterPoller, runPoller].find((candidate) => candidate.isStale);
   if (!poller) return [];
   const name = clusterPoller.value?.answering_node ?? location.host;
   const subject = poller === clusterPoller ? "nodes" : "runs";
-  const silence = poller === clusterPoller ? "does not answer" : "has not listed the runs";
+  const isAnswering = poller === runPoller || (livenessPoller.value && !livenessPoller.isStale);
+  const silence = isAnswering ? `has not listed the ${subject}` : "does not answer";
   const cause = lostMajority || (poller.error?.status && poller.error.message);
   const fault = cause ? `cannot list the ${subject}: ${cause}` : silence;
   const links = clusterPoller.value ? createNodeLinks(clusterPoller.value) : [];
@@ -46,27 +55,33 @@ export function showBanner(content) {
 
 // Returns [text, class name].
 function getVerdict(pollers, warningCount) {
-  if (describeLostMajority(...pollers)) return ["No majority", "failed"];
-  if (pollers.some((poller) => poller.isStale)) return ["Out of date", "failed"];
+  const { clusterPoller, runPoller } = pollers;
+  if (describeLostMajority(pollers)) return ["No majority", "failed"];
+  if (clusterPoller.isStale || runPoller.isStale) return ["Out of date", "failed"];
   if (warningCount > 0) return [formatQuantity(warningCount, "warning"), "stalled"];
-  return pollers.every((poller) => poller.value) ? ["Healthy", "complete"] : ["Loading", "queued"];
+  if (!clusterPoller.value || !runPoller.value) return ["Loading", "queued"];
+  return runPoller.value.stateCounts ? ["Partly checked", "queued"] : ["Healthy", "complete"];
 }
 
-export function renderHealth(clusterPoller, runPoller, nodes, runs) {
+export function renderHealth(pollers, nodes, runs) {
+  const { clusterPoller, runPoller } = pollers;
   const warnings = listWarnings(nodes, runs, runPoller.value?.dataSetList);
   const items = warnings.map((content) => createElement("li", {}, ...content));
   updateChildren(getElement("warnings"), items);
-  const staleness = describeStaleness(clusterPoller, runPoller);
+  const staleness = describeStaleness(pollers);
   showBanner(staleness);
   const { classList } = getElement("dashboard");
   classList.toggle("stale-nodes", clusterPoller.isStale);
   classList.toggle("stale-runs", staleness.length > 0);
 
-  const [verdict, className] = getVerdict([clusterPoller, runPoller], warnings.length);
+  const [verdict, className] = getVerdict(pollers, warnings.length);
   setText("health", verdict);
   getElement("health").className = `badge ${className}`;
   document.title = `${verdict} · parareal`;
   if (!clusterPoller.value) return;
-  setText("connection-status",
-    `${clusterPoller.value.answering_node} · updated ${formatClock(clusterPoller.updatedAtMs)}`);
+  const listedAtMs = runPoller.value?.listedAtMs;
+  const listingAge = clusterPoller.updatedAtMs - listedAtMs > MAX_UNSTATED_AGE_MS
+    ? `, ${runPoller.value.stateCounts ? "" : "ended "}runs ${formatClock(listedAtMs)}` : "";
+  setText("connection-status", `${clusterPoller.value.answering_node} · updated ` +
+    `${formatClock(clusterPoller.updatedAtMs)}${listingAge}`);
 }

@@ -37,7 +37,18 @@ const clusterPoller = new Poller({
   handleUpdate,
 });
 const runPoller = new Poller({
-  load: loadRunList, getIntervalMs: () => RUN_INTERVAL_MS, graceMs: RUN_GRACE_MS, handleUpdate,
+  load: (previousList) => loadRunList(previousList, nodes),
+  getIntervalMs: () => RUN_INTERVAL_MS,
+  graceMs: RUN_GRACE_MS,
+  handleUpdate,
+});
+// Whether the node answers a request that needs no token, while it does not describe the cluster.
+const livenessPoller = new Poller({
+  load: async () => clusterPoller.isStale && Boolean(await fetchJson("v1/health")),
+  getIntervalMs: () => STALENESS_CHECK_INTERVAL_MS,
+  graceMs: CLUSTER_GRACE_MS,
+  maxBackoffMs: 0,
+  handleUpdate: updateHealth,
 });
 const drainPoller = new Poller({
   load: (previousStatuses) => loadDrainStatuses(nodes, previousStatuses),
@@ -46,7 +57,9 @@ const drainPoller = new Poller({
   graceMs: RUN_GRACE_MS,
   handleUpdate,
 });
-const pollers = [clusterPoller, runPoller, drainPoller, runDetail.poller, runDetail.log.poller];
+const pollers = [
+  clusterPoller, runPoller, livenessPoller, drainPoller, runDetail.poller, runDetail.log.poller,
+];
 
 function readFragment() {
   // A literal "+" in a token is not an encoded space.
@@ -82,7 +95,7 @@ function selectFirstRun() {
 
 function updateHealth() {
   if (getToken() === null) return;
-  renderHealth(clusterPoller, runPoller, nodes, runs);
+  renderHealth({ clusterPoller, runPoller, livenessPoller }, nodes, runs);
   getElement("detail").classList.toggle("stale", clusterPoller.isStale || runDetail.poller.isStale);
 }
 
@@ -90,7 +103,7 @@ function handleUpdate(poller) {
   if (poller.error?.status === 401) {
     clearToken();
     updatePolling();
-    showBanner(["The token is wrong."]);
+    showBanner(["The token is wrong, or was revoked."]);
     return;
   }
   getElement("dashboard").hidden = false;

@@ -6,6 +6,14 @@ import { Poller } from "./poller.js";
 
 const INTERVAL_MS = 2000;
 const MAX_TEXT_LENGTH = 200_000;
+const OMISSION_MARKER = "[Earlier output is omitted here. parareal logs prints it.]\n";
+
+// Keeps the last lines, or the end of the last one.
+function limitLength(text) {
+  if (text.length <= MAX_TEXT_LENGTH) return text;
+  const tail = text.slice(OMISSION_MARKER.length - MAX_TEXT_LENGTH);
+  return OMISSION_MARKER + (tail.slice(tail.indexOf("\n") + 1) || tail);
+}
 
 // Returns {cursor, text, offsets, streamId}, extended by the entries that `previous` lacks.
 async function loadLog(runId, sliceIndex, previous) {
@@ -28,7 +36,7 @@ async function loadLog(runId, sliceIndex, previous) {
     }
     text += entry.text;
   }
-  return { cursor, text: text.slice(-MAX_TEXT_LENGTH), offsets, streamId };
+  return { cursor, text: limitLength(text), offsets, streamId };
 }
 
 export class RunLog {

@@ -45,6 +45,7 @@ function createState(run) {
 }
 
 function createDeadline(run) {
+  if (!run.deadline_at_ms) return "";
   return createElement("span", { class: getSlackMs(run) < 0 ? "alert" : "" }, formatDeadline(run));
 }
 
@@ -67,6 +68,7 @@ const COLUMNS = [
   },
   {
     label: "Deadline", className: "deadline number", createContent: createDeadline,
+    getClockText: formatDeadline,
     getSortValue: (run) => run.deadline_at_ms ?? Infinity,
   },
   {

@@ -13,8 +13,8 @@ function padWords(text) {
 }
 
 // A term that equals some value matches only whole words, so that "node-7" excludes "node-70", and
-// "night" includes "night-2". Any other term may occur anywhere, but must start a word in a field
-// other than the name that "field:" chooses.
+// "night" includes "night-2". Any other term may occur anywhere. In a field other than the name that
+// "field:" chooses, the former must be the whole value, and the latter must start a word.
 function createTermPredicate(term, allFields) {
   const [, prefix, suffix] = term.match(/^(\w+):(.*)$/) ?? [];
   const key = Object.hasOwn(allFields[0] ?? {}, prefix) ? prefix : null;
@@ -22,7 +22,8 @@ function createTermPredicate(term, allFields) {
   const listValues = (fields) => (key ? [fields[key]] : Object.values(fields));
   let isMatch = (value) => value.includes(text);
   if (text && allFields.some((fields) => listValues(fields).includes(text))) {
-    isMatch = (value) => value.includes(text) && padWords(value).includes(padWords(text));
+    isMatch = key && key !== "name" ? (value) => value === text
+      : (value) => value.includes(text) && padWords(value).includes(padWords(text));
   } else if (key && key !== "name") {
     isMatch = (value) => ` ${value}`.includes(` ${text}`);
   }
@@ -47,7 +48,8 @@ export class Table {
   #sortSign = 1;
 
   // Fills the elements `${idPrefix}-header`, `-rows` and `-count`, and reads `-filter`. A column is
-  // {label, className, title, getSortValue(item), createContent(item)}. `selectItem` is optional.
+  // {label, className, title, getSortValue(item), createContent(item)}, with getClockText(item) if
+  // its content depends on the present time. `selectItem` is optional.
   constructor({ idPrefix, columns, getKey, getSearchFields, selectItem }) {
     this.#options = { idPrefix, columns, getKey, getSearchFields, selectItem };
     this.#body = getElement(`${idPrefix}-rows`);
@@ -110,7 +112,8 @@ export class Table {
     const key = this.#options.getKey(item);
     const row = this.#rows.get(key) ?? { element: this.#createRow(key) };
     // A time is shown with its date from the next day on.
-    const contentKey = JSON.stringify([item, new Date().getDate()]);
+    const clockTexts = this.#options.columns.map((column) => column.getClockText?.(item));
+    const contentKey = JSON.stringify([item, new Date().getDate(), clockTexts]);
     if (row.contentKey !== contentKey) {
       updateChildren(row.element, this.#options.columns.map(({ className, createContent }) =>
         createElement("td", { class: className }, ...[createContent(item)].flat())));

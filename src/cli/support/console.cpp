@@ -124,6 +124,11 @@ std::string format_deadline_slack(const nlohmann::json& run) {
     const double slack_s = run["slack_s"];
     text += slack_s >= 0 ? ", slack " : ", MISSED by ";
     text += format_duration(std::abs(slack_s));
+  } else if (!run.contains("finished_at_ms")) {
+    const auto deadline = std::chrono::system_clock::time_point(
+        std::chrono::milliseconds(run.at("deadline_at_ms").get<int64_t>()));
+    const std::chrono::duration<double> delay = std::chrono::system_clock::now() - deadline;
+    if (delay.count() > 0) text += ", MISSED by over " + format_duration(delay.count());
   }
   return run.value("deadline_accepted", true) ? text : text + " (infeasible when it was set)";
 }
