@@ -32,6 +32,7 @@ DeliveryService::DeliveryService(boost::asio::io_context& event_loop, api::Backe
       backend_(backend),
       logger_(logger),
       node_name_(config.name),
+      is_storage_node_(config.role == pb::NODE_ROLE_STORAGE),
       heartbeat_interval_(config.heartbeat_interval),
       blocking_backend_(std::make_shared<BlockingBackend>(event_loop, backend)) {}
 
@@ -52,23 +53,26 @@ Result<void> DeliveryService::start(const StoreConfigs& configs) {
     RETURN_IF_ERROR(store);
     stores_[name] = *std::move(store);
   }
-  if (!stores_.empty()) schedule_poll();
+  if (is_storage_node_) schedule_poll();
   return {};
 }
 
 std::vector<api::Metric> DeliveryService::get_metrics() const {
-  double failing_count = 0;
+  double failing_count = unassigned_run_count_;
   for (const Entry& entry : std::views::values(entries_))
     failing_count += !entry.progress.error().empty();
-  return {{"delivery_pending_runs", "Runs that this node is delivering.",
-           static_cast<double>(entries_.size())},
-          {"delivery_failing_runs", "Those whose latest attempt failed.", failing_count},
-          {"delivery_failures_total", "Failed attempts to deliver.",
-           static_cast<double>(failure_count_)},
-          {"delivered_runs_total", "Runs that a store has confirmed to this node.",
-           static_cast<double>(confirmed_run_count_)},
-          {"delivered_bytes_total", "The size of those runs in their stores.",
-           static_cast<double>(confirmed_size_bytes_)}};
+  return {
+      {"delivery_pending_runs", "Runs that this node is delivering.",
+       static_cast<double>(entries_.size())},
+      {"delivery_failing_runs",
+       "Those whose latest attempt failed, and those of its records whose store no live node has.",
+       failing_count},
+      {"delivery_failures_total", "Failed attempts to deliver.",
+       static_cast<double>(failure_count_)},
+      {"delivered_runs_total", "Runs that a store has confirmed to this node.",
+       static_cast<double>(confirmed_run_count_)},
+      {"delivered_bytes_total", "The size of those runs in their stores.",
+       static_cast<double>(confirmed_size_bytes_)}};
 }
 
 void DeliveryService::schedule_poll() {
@@ -88,7 +92,12 @@ void DeliveryService::schedule_poll() {
 
 void DeliveryService::update_entries(const pb::ClientResponse& assignments) {
   for (Entry& entry : std::views::values(entries_)) entry.is_assigned = false;
+  unassigned_run_count_ = 0;
   for (const pb::RunStatus& run : assignments.runs()) {
+    if (run.delivery().node_name().empty()) {
+      ++unassigned_run_count_;
+      continue;
+    }
     Entry& entry = entries_[run.run_id()];
     entry.is_assigned = true;
     entry.store_name = run.deliver_to();
@@ -130,10 +139,12 @@ void DeliveryService::handle_run(const std::string& run_id, const pb::ClientResp
       run.delivery().confirmed_at_ms() != 0)
     return release_entry(entry);
   if (!entry.delivery || !entry.delivery->has_definition(run)) create_delivery(entry, run);
-  if (run.state() != pb::RUN_STATE_RUNNING || run.slices_size() > entry.progress.slice_count())
+  if (run.state() != pb::RUN_STATE_RUNNING ||
+      count_deliverable_slices(run) > entry.progress.slice_count())
     return start_thread(entry, run);
   // The holder that has the last report may have been lost.
-  if (run.delivery().slice_count() != entry.progress.slice_count() ||
+  if (run.delivery().reported_slice_count() != entry.progress.slice_count() ||
+      run.delivery().slice_count() < entry.progress.slice_count() ||
       run.delivery().error() != entry.progress.error())
     backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
   release_entry(entry);
@@ -153,6 +164,7 @@ void DeliveryService::create_delivery(Entry& entry, const pb::RunStatus& run) {
   if (total_bytes > kMaxPartialMeanBytes) entry.reserved_bytes = 0;
   entry.delivery = std::make_shared<RunDelivery>(stores_.at(get_store_name(run.job())), run,
                                                  /*keeps_partial_mean=*/entry.reserved_bytes > 0);
+  entry.submitted_at_ms = run.submitted_at_ms();
   entry.progress.Clear();
 }
 
@@ -170,15 +182,21 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
       attempt->activity_time = Clock::now();
       return {};
     };
+    const auto record_size = [&](const pb::Blob& blob, auto result) {
+      if (!result && result.error().message.ends_with(kOversizedBlobDescription))
+        attempt->oversized_blob_size_bytes = blob.size_bytes();
+      return result;
+    };
     const auto read_array = [&](const pb::Blob& blob) -> Result<std::vector<double>> {
       RETURN_IF_ERROR(record_activity());
-      return backend->read_array(run.run_id(), blob);
+      return record_size(blob, backend->read_array(run.run_id(), blob));
     };
     // The transfer of a large blob to this node may outlast a request.
     const auto open_content = [&](const pb::Blob& blob) -> Result<api::BlobContent> {
       while (true) {
         RETURN_IF_ERROR(record_activity());
-        Result<api::BlobContent> content = backend->open_blob(run.run_id(), blob);
+        Result<api::BlobContent> content =
+            record_size(blob, backend->open_blob(run.run_id(), blob));
         if (content || !is_large_blob(blob.size_bytes()) ||
             !content.error().message.ends_with(kPendingBlobDescription))
           return content;
@@ -214,6 +232,7 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
 
 void DeliveryService::finish_attempt(const pb::RunStatus& run, const Result<void>& outcome) {
   Entry& entry = entries_.at(run.run_id());
+  const int64_t oversized_blob_size_bytes = entry.attempt->oversized_blob_size_bytes;
   entry.attempt.reset();
   release_entry(entry);
   if (!entry.is_assigned && !outcome) return;
@@ -233,7 +252,7 @@ void DeliveryService::finish_attempt(const pb::RunStatus& run, const Result<void
   pb::ClientRequest report = make_report(run.run_id(), entry);
   const bool is_confirmed = outcome && run.state() != pb::RUN_STATE_RUNNING;
   report.mutable_report_delivery()->set_is_confirmed(is_confirmed);
-  report.mutable_report_delivery()->set_submitted_at_ms(run.submitted_at_ms());
+  report.mutable_report_delivery()->set_oversized_blob_size_bytes(oversized_blob_size_bytes);
   backend_.send_request(report, [this, is_confirmed](const pb::ClientResponse& response) {
     const pb::DeliveryProgress& delivery = response.run().delivery();
     if (!is_confirmed || delivery.confirmed_at_ms() == 0) return;
@@ -280,6 +299,7 @@ pb::ClientRequest DeliveryService::make_report(const std::string& run_id,
   pb::ClientRequest request;
   pb::ClientRequest::ReportDelivery& report = *request.mutable_report_delivery();
   report.set_run_id(run_id);
+  report.set_submitted_at_ms(entry.submitted_at_ms);
   *report.mutable_progress() = entry.progress;
   report.mutable_progress()->set_node_name(node_name_);
   return request;

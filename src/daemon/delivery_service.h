@@ -31,6 +31,7 @@ class DeliveryService {
   struct Attempt {
     std::atomic<Clock::time_point> activity_time = Clock::now();  // Of its last read of a blob.
     std::atomic<bool> is_cancelled = false;
+    std::atomic<int64_t> oversized_blob_size_bytes = 0;  // Of one that this node could not store.
   };
 
   struct Entry {
@@ -40,8 +41,9 @@ class DeliveryService {
     std::string store_name;
     Clock::time_point due_time;
     Clock::time_point blockage_report_time;
-    int conflict_count = 0;      // Of consecutive attempts.
-    int64_t reserved_bytes = 0;  // For its partial mean.
+    int conflict_count = 0;       // Of consecutive attempts.
+    int64_t reserved_bytes = 0;   // For its partial mean.
+    int64_t submitted_at_ms = 0;  // Identifies the definition of `delivery`.
     pb::DeliveryProgress progress;
     std::shared_ptr<RunDelivery> delivery;
     std::shared_ptr<Attempt> attempt;
@@ -64,11 +66,13 @@ class DeliveryService {
   api::Backend& backend_;
   Logger& logger_;
   const std::string node_name_;
+  const bool is_storage_node_;
   const Clock::duration heartbeat_interval_;
   const std::shared_ptr<BlockingBackend> blocking_backend_;
   const StopFlag stop_flag_ = std::make_shared<std::atomic<bool>>(false);
   std::map<std::string, std::shared_ptr<ObjectStore>> stores_;
   std::map<std::string, Entry> entries_;  // By run ID.
+  int unassigned_run_count_ = 0;          // Of the runs whose store no live node has.
   int64_t failure_count_ = 0;
   int64_t confirmed_run_count_ = 0;
   int64_t confirmed_size_bytes_ = 0;

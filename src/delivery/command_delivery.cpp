@@ -7,6 +7,7 @@
 #include "delivery/result_prefix.h"
 #include "result/command_result.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -14,10 +15,11 @@ namespace {
 using nlohmann::json;
 using EntryVisitor = std::function<Result<void>(const ArchiveEntry&, const StreamReader&)>;
 
-// Thinning releases none of these states.
+// Thinning releases none of these states before their delivery. A hold may last for any time.
 bool is_state_delivered(const pb::RunStatus& run, int slice_index) {
-  const int slice_count =
-      run.state() == pb::RUN_STATE_RUNNING ? run.job().problem().slice_count() : run.slices_size();
+  const int slice_count = run.state() == pb::RUN_STATE_RUNNING && !run.control().is_held()
+                              ? run.job().problem().slice_count()
+                              : run.slices_size();
   return slice_index + 1 == slice_count ||
          (slice_index + 1) % std::max(run.job().keep_every_slices(), 1) == 0;
 }
@@ -46,14 +48,22 @@ json parse_description(const std::optional<StoredObject>& object) {
 
 }  // namespace
 
+int count_deliverable_slices(const pb::RunStatus& run) {
+  const int count = run.slices_size();
+  return count > 0 && has_command_model(run.job().problem()) && !is_state_delivered(run, count - 1)
+             ? count - 1
+             : count;
+}
+
 Result<int64_t> CommandDelivery::publish_slices(const pb::RunStatus& run,
                                                 const BlobOpener& open_blob) {
-  for (int index = 0; index < run.slices_size(); ++index) {
+  for (int index = 0; index < count_deliverable_slices(run); ++index) {
     const bool has_state = is_state_delivered(run, index);
     const auto published = has_state_by_slice_index_.find(index);
-    if (published != has_state_by_slice_index_.end() && published->second == has_state) continue;
+    if (published != has_state_by_slice_index_.end() && (published->second || !has_state)) continue;
     RETURN_IF_ERROR(
         publish_slice(run.job(), run.slices(index).certificate(), has_state, open_blob));
+    RETURN_IF_ERROR(objects_.pack_objects());
     has_state_by_slice_index_[index] = has_state;
   }
   if (run.state() == pb::RUN_STATE_RUNNING) return objects_.get_size_bytes();

@@ -12,6 +12,10 @@ namespace parareal {
 // Returns a reader of the blob's bytes, whose last read fails unless all of them were intact.
 using BlobOpener = std::function<Result<StreamReader>(const pb::Blob&)>;
 
+// The saved slices of `run`, except for the latest one of a running command model if thinning does
+// not keep its state: that state belongs to the result only if the run ends there.
+int count_deliverable_slices(const pb::RunStatus& run);
+
 // Every writer of an object has the same content, so a paused one does no harm. A slice's
 // description follows its files, and the run's follows all slices.
 class CommandDelivery {

@@ -1,5 +1,9 @@
 #include "delivery/immutable_objects.h"
 
+#include <zlib.h>
+
+#include <sstream>
+
 #include "common/parallel_loop.h"
 
 namespace parareal {
@@ -22,6 +26,7 @@ int64_t ImmutableObjects::get_size_bytes() const {
 void ImmutableObjects::clear() {
   const std::scoped_lock lock(mutex_);
   entries_.clear();
+  packs_.clear();
   size_bytes_ = 0;
 }
 
@@ -50,7 +55,43 @@ Result<bool> ImmutableObjects::adopt_stream(const std::string& key, int64_t size
   return true;
 }
 
+Result<void> ImmutableObjects::pack_objects() {
+  std::string text;
+  for (const auto& [key, entry] : entries_)
+    text += fmt::format("{1}{0}{2}{0}{3}{0}", '\0', key, entry.version, entry.size_bytes);
+  std::vector<Bytef> bytes(compressBound(text.size()));
+  uLongf size_bytes = bytes.size();
+  const int status = compress2(bytes.data(), &size_bytes, reinterpret_cast<Bytef*>(text.data()),
+                               text.size(), Z_BEST_SPEED);
+  if (status != Z_OK) return make_error(ErrorCode::kIo, "compress2: {}", zError(status));
+  packs_.push_back({{bytes.data(), bytes.data() + size_bytes}, text.size()});
+  entries_.clear();
+  return {};
+}
+
 Result<void> ImmutableObjects::confirm_objects() {
+  RETURN_IF_ERROR(confirm_entries());
+  while (!packs_.empty()) {
+    const Pack& pack = packs_.back();
+    std::string text(pack.unpacked_size_bytes, '\0');
+    uLongf size_bytes = text.size();
+    const int status = uncompress(reinterpret_cast<Bytef*>(text.data()), &size_bytes,
+                                  pack.bytes.data(), pack.bytes.size());
+    if (status != Z_OK) return make_error(ErrorCode::kIo, "uncompress: {}", zError(status));
+    packs_.pop_back();
+    entries_.clear();
+    std::istringstream fields(std::move(text));
+    for (std::string key, version, size; std::getline(fields, key, '\0') &&
+                                         std::getline(fields, version, '\0') &&
+                                         std::getline(fields, size, '\0');) {
+      entries_[key] = {version, std::stoll(size)};
+    }
+    RETURN_IF_ERROR(confirm_entries());
+  }
+  return {};
+}
+
+Result<void> ImmutableObjects::confirm_entries() {
   for (const bool is_large : {false, true}) {
     std::vector<decltype(entries_)::value_type*> objects;
     for (auto& object : entries_) {

@@ -3,13 +3,14 @@
 
 #include <map>
 #include <mutex>
+#include <vector>
 
 #include "delivery/object_store.h"
 
 namespace parareal {
 
 // Remembers the version at which each object had its content, also across failed attempts.
-// Every function but confirm_objects is thread-safe.
+// Every function but pack_objects and confirm_objects is thread-safe.
 class ImmutableObjects {
  public:
   explicit ImmutableObjects(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
@@ -26,6 +27,10 @@ class ImmutableObjects {
   Result<bool> adopt_stream(const std::string& key, int64_t size_bytes,
                             const StreamReader& read_bytes);
 
+  // Compresses the entries of the objects so far, which then count only in the size and in
+  // confirm_objects.
+  Result<void> pack_objects();
+
   // Reads the version of each object that has not been confirmed since it was added. Fails with
   // kNotFound if one has changed.
   Result<void> confirm_objects();
@@ -37,6 +42,12 @@ class ImmutableObjects {
     bool is_confirmed = false;
   };
 
+  struct Pack {
+    std::vector<unsigned char> bytes;
+    size_t unpacked_size_bytes;
+  };
+
+  Result<void> confirm_entries();
   // Empty for an unknown key.
   std::string find_version(const std::string& key) const;
   Result<void> add_object(const std::string& key, const Result<std::string>& version,
@@ -45,6 +56,7 @@ class ImmutableObjects {
   const std::shared_ptr<ObjectStore> store_;
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
+  std::vector<Pack> packs_;
   int64_t size_bytes_ = 0;
 };
 

@@ -24,7 +24,7 @@ RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus
 Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayReader& read_array,
                                          const BlobOpener& open_blob,
                                          const ArrayOpener& open_array) {
-  if (run.slices().empty()) return {};
+  if (count_deliverable_slices(run) == 0) return {};
   Result<bool> is_highest = true;
   if (!has_command_model(job_.problem())) {
     RETURN_IF_ERROR(claim_data_sets());
@@ -38,7 +38,7 @@ Result<void> RunDelivery::publish_slices(const pb::RunStatus& run, const ArrayRe
           : publish_data_sets(run, !*is_highest, read_array, open_array);
   RETURN_IF_ERROR(size_bytes);
   progress_.set_url(store_->get_url(key_));
-  progress_.set_slice_count(run.slices_size());
+  progress_.set_slice_count(count_deliverable_slices(run));
   progress_.set_size_bytes(*size_bytes);
   return {};
 }

@@ -9,16 +9,18 @@ namespace {
 
 using Names = std::set<std::string>;
 
-constexpr size_t kMaxNameSizeBytes = 256;  // NC_MAX_NAME.
+// A Zarr array is a directory, whose name has at most 255 bytes with the suffix "_error_bound".
+constexpr size_t kMaxNameSizeBytes = 243;
 // Leaves room for suffixes.
 constexpr size_t kTruncatedNameSizeBytes = 128;
 
-// A name has no slash, control character or trailing space, and starts with no punctuation but "_".
+// A name has no slash, backslash, control character or trailing space, and starts with no
+// punctuation but "_".
 std::string replace_invalid_characters(std::string name) {
   const bool is_truncated = name.size() > kMaxNameSizeBytes;
   if (is_truncated) name.resize(kTruncatedNameSizeBytes);
   const auto is_invalid = [&](unsigned char byte) {
-    return byte == '/' || std::iscntrl(byte) != 0 || (is_truncated && byte >= 0x80);
+    return byte == '/' || byte == '\\' || std::iscntrl(byte) != 0 || (is_truncated && byte >= 0x80);
   };
   std::ranges::replace_if(name, is_invalid, '_');
   if (name.ends_with(' ')) name.back() = '_';

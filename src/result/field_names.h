@@ -8,9 +8,9 @@
 
 namespace parareal {
 
-// Replaces each name that NetCDF refuses, or that the file already has with another meaning.
-// Invalid characters become '_', and a used name gets '_' appended. Returns the model's name of
-// each state variable, by its new name.
+// Replaces each name that NetCDF or Zarr refuses, or that the file already has with another
+// meaning. Invalid characters become '_', and a used name gets '_' appended. Returns the model's
+// name of each state variable, by its new name.
 std::map<std::string, std::string> escape_field_names(ResultDescription& description);
 
 }  // namespace parareal

@@ -26,18 +26,21 @@ Result<void> check_store(const std::set<std::string>& store_names, const pb::Job
                     job.deliver_to(), fmt::join(store_names, ", "));
 }
 
-std::string find_delivering_node(const Membership& membership, const std::string& run_id,
-                                 const std::string& store_name) {
+std::string find_delivering_node(const Membership& membership, const pb::RunSummary& run) {
   Members members = membership.get_roster();
   std::erase_if(members, [&](const pb::Member* member) {
     return !membership.is_alive(*member) || member->is_fenced() ||
-           std::ranges::count(member->process().store_names(), store_name) == 0;
+           std::ranges::count(member->process().store_names(), run.store_name()) == 0;
   });
-  sort_by_rendezvous_hash(members, run_id, [](const pb::Member* member) { return member->name(); });
-  // A node copies each blob to its own disk first.
+  sort_by_rendezvous_hash(members, run.run_id(),
+                          [](const pb::Member* member) { return member->name(); });
   std::ranges::stable_partition(members, [&](const pb::Member* member) {
     return member->mode() == pb::NODE_MODE_ACTIVE && !member->process().is_disk_full() &&
            !membership.has_bad_links(member->name());
+  });
+  // A node copies each blob to its own disk first.
+  std::ranges::stable_partition(members, [&](const pb::Member* member) {
+    return member->process().initial_free_disk_bytes() >= run.delivery_blob_size_bytes();
   });
   return members.empty() ? "" : members.front()->name();
 }

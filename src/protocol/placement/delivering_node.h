@@ -16,8 +16,8 @@ std::string get_store_name(const pb::Job& job);
 Result<void> check_store(const Membership& membership, const pb::Job& job);
 Result<void> check_store(const std::set<std::string>& store_names, const pb::Job& job);
 
-// A live storage node with the store, if possible an active one. Empty if there is none.
-std::string find_delivering_node(const Membership& membership, const std::string& run_id,
-                                 const std::string& store_name);
+// A live storage node with the run's store, if possible an active one with space for its blobs.
+// Empty if there is none.
+std::string find_delivering_node(const Membership& membership, const pb::RunSummary& run);
 
 }  // namespace parareal

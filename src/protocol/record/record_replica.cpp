@@ -590,7 +590,13 @@ std::optional<int64_t> RecordReplica::get_retention_period_ms() const {
   const double retention_days = get_retention_days(state_.get_summary(), state_.get_job());
   if (state_.get_summary().state() == pb::RUN_STATE_RUNNING || !(retention_days > 0)) return {};
   if (state_.get_summary().awaits_delivery()) return {};
-  return static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
+  const auto period_ms = static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
+  const pb::Register& value = state_.get_register();
+  if (!value.has_delivery()) return period_ms;
+  // A client that waits for a late delivery must find it.
+  constexpr int64_t kMinVisibleMs = 5'000, kMaxVisibleMs = 3'600'000;
+  return std::max(period_ms, value.delivery().confirmed_at_ms() - value.finished_at_ms() +
+                                 std::clamp(period_ms, kMinVisibleMs, kMaxVisibleMs));
 }
 
 std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {

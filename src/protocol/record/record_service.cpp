@@ -585,10 +585,10 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
           return attach_bundle(value, request.attach_model().bundle());
         },
         answer);
-  } else if (request.report_delivery().is_confirmed()) {
+  } else if (request.has_report_delivery()) {
     replica->decide(
         [request](pb::Register& value, int64_t now_ms) {
-          return confirm_delivery(value, request.report_delivery(), now_ms);
+          return apply_delivery_report(value, request.report_delivery(), now_ms);
         },
         answer);
   } else if (request.has_dequeue_run()) {

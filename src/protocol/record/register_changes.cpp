@@ -98,14 +98,24 @@ bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle) {
   return true;
 }
 
-bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
-                      int64_t wall_time_ms) {
+bool apply_delivery_report(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
+                           int64_t wall_time_ms) {
   const pb::RunSummary& summary = value.summary();
   if (summary.is_deleted() || !summary.awaits_delivery() ||
-      summary.state() == pb::RUN_STATE_RUNNING ||
       report.submitted_at_ms() != value.definition().submitted_at_ms()) {
     return false;
   }
+  if (report.oversized_blob_size_bytes() > summary.delivery_blob_size_bytes()) {
+    value.mutable_summary()->set_delivery_blob_size_bytes(report.oversized_blob_size_bytes());
+    return true;
+  }
+  if (!report.is_confirmed() || summary.state() == pb::RUN_STATE_RUNNING) {
+    if (report.progress().slice_count() <= value.delivered_prefix().slice_count()) return false;
+    *value.mutable_delivered_prefix() = report.progress();
+    value.mutable_delivered_prefix()->clear_error();
+    return true;
+  }
+  value.clear_delivered_prefix();
   value.mutable_summary()->clear_awaits_delivery();
   *value.mutable_delivery() = report.progress();
   value.mutable_delivery()->set_confirmed_at_ms(
@@ -119,6 +129,8 @@ bool has_short_delivery(const pb::Register& value, int saved_count) {
 
 bool reopen_delivery(pb::Register& value, int saved_count) {
   if (!has_short_delivery(value, saved_count)) return false;
+  *value.mutable_delivered_prefix() = value.delivery();
+  value.mutable_delivered_prefix()->clear_confirmed_at_ms();
   value.clear_delivery();
   value.mutable_summary()->set_awaits_delivery(true);
   return true;

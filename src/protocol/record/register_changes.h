@@ -28,9 +28,9 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
 // Changes only a run without a bundle, so a run never has two.
 bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle);
 
-// Changes only an ended run that awaits its delivery.
-bool confirm_delivery(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
-                      int64_t wall_time_ms);
+// Changes only a run that awaits its delivery, and confirms only that of an ended one.
+bool apply_delivery_report(pb::Register& value, const pb::ClientRequest::ReportDelivery& report,
+                           int64_t wall_time_ms);
 // An ended run can gain slices in a recovery, or if it has no final_saved_count.
 bool has_short_delivery(const pb::Register& value, int saved_count);
 bool reopen_delivery(pb::Register& value, int saved_count);

@@ -215,10 +215,14 @@ void describe_delivery(const Membership& membership, const pb::Register& value,
   status.set_deliver_to(value.definition().job().deliver_to());
   if (status.deliver_to().empty()) return;
   pb::DeliveryProgress& delivery = *status.mutable_delivery();
-  delivery = value.has_delivery() ? value.delivery() : report;
+  delivery = value.has_delivery() ? value.delivery() : value.delivered_prefix();
   if (value.has_delivery()) return;
+  // A recovery may have left the run with fewer slices than its store.
+  delivery.set_slice_count(std::min(delivery.slice_count(), status.accepted_count()));
+  delivery.set_reported_slice_count(report.slice_count());
+  delivery.set_error(report.error());
   const std::string& store_name = value.summary().store_name();
-  delivery.set_node_name(find_delivering_node(membership, status.run_id(), store_name));
+  delivery.set_node_name(find_delivering_node(membership, value.summary()));
   if (delivery.node_name().empty())
     delivery.set_error(fmt::format("no live storage node has the store {}", store_name));
 }

@@ -371,6 +371,10 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
     const Environment& environment = context_.runtime.get_environment();
     const bool can_store =
         size_bytes <= environment.get_free_disk_bytes() || environment.has_blob_file(digest);
+    // The others then pass this node over for the run's delivery.
+    if (!can_store &&
+        size_bytes <= context_.membership.get_self().process().initial_free_disk_bytes())
+      context_.membership.update_own_process([](pb::Member::Process&) {});
     answer(can_store ? std::string_view(delay_description) : kOversizedBlobDescription);
   });
 }

@@ -12,9 +12,12 @@ class DeliveryLister {
  public:
   explicit DeliveryLister(NodeContext& context);
 
+  // A run that no node can deliver is listed by one of its holders, without a node_name.
   pb::ClientResponse list_deliveries();
 
  private:
+  bool is_first_live_holder(const pb::RunSummary& summary) const;
+
   NodeContext& context_;
   std::set<std::string> run_ids_;  // Includes every run that awaits its delivery.
 };

@@ -6,10 +6,11 @@ import time
 from pathlib import Path
 
 import pytest
+from support import faults
 from support.command_models import COUNTER_MODEL, COUNTER_SCRIPT, write_counter_job
 from support.harness import parse_node_indexes, poll_until, wait_until, write_job
 from support.memory_bucket import start_memory_bucket
-from support.scenarios import assert_promise, known_issue, start_command
+from support.scenarios import TINY_JOB, start_command
 from support.stores import PACED_JOB, configure_stores, get_delivery, wait_for_delivery
 from support.zarr_results import open_zarr
 
@@ -42,26 +43,24 @@ def cluster(start_cluster, store_directory, model_environment):
     return configure_stores(cluster, archive={"directory": str(store_directory)})
 
 
-@known_issue("wrong-131")
 def test_zarr_has_a_variable_whose_name_has_a_backslash(cluster, model_directory, tmp_path):
     (model_directory / "heat.model.py").write_text(LATEX_MODEL)
     keys = {"steps": 4, "slices": 2, "tolerance": 0, "model": {"name": "heat"}}
     run_id = cluster.submit(write_job(tmp_path / "job.toml", **keys, deliver_to="archive"))
     names = list(open_zarr(wait_for_delivery(cluster, run_id, "delivered")["url"]).data_vars)
-    assert_promise(any(name.endswith("theta") for name in names), names)
+    assert any(name.endswith("theta") for name in names), names
 
 
-@known_issue("promise-130")
-def test_last_slice_of_a_cancelled_run_is_described_after_its_state(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_held", [False, True])
+def test_last_slice_of_a_cancelled_run_is_described_after_its_state(
+    start_cluster, tmp_path, is_held
+):
     with start_memory_bucket() as bucket:
         cluster = configure_stores(start_cluster(3), archive=bucket.store)
         keys = {"steps": 1000, "slices": 1000, "keep_every_slices": 1000, "deliver_to": "archive"}
         cost = {"step_cost_us": 200_000, "mode": "sleep"}
         run_id = cluster.submit(write_counter_job(tmp_path / "job.toml", cost=cost, **keys))
         cluster.wait_for_slices(run_id, 2)
-        cluster.run("hold", run_id)
-        time.sleep(3)
-        wait_for_delivery(cluster, run_id, "pending", cluster.get_status(run_id)["accepted_count"])
         late_keys = []
 
         def record_late_state(request):
@@ -74,12 +73,17 @@ def test_last_slice_of_a_cancelled_run_is_described_after_its_state(start_cluste
                 late_keys.append(request.key)
 
         bucket.intercept_request = record_late_state
+        if is_held:
+            cluster.run("hold", run_id)
+            time.sleep(3)
+        slice_count = cluster.get_status(run_id)["accepted_count"]
+        wait_for_delivery(cluster, run_id, "pending", slice_count)
         cluster.run("cancel", run_id)
-        wait_for_delivery(cluster, run_id, "delivered")
-        assert_promise(not late_keys, late_keys)
+        slice_count = wait_for_delivery(cluster, run_id, "delivered")["slice_count"]
+        assert any(f"slice_{slice_count - 1:05}/state/" in key for key in bucket.objects)
+        assert not late_keys, late_keys
 
 
-@known_issue("promise-131", is_race=True)
 def test_delivered_slice_count_never_goes_back(cluster, tmp_path):
     run_id = cluster.submit(write_job(tmp_path / "job.toml", **PACED_JOB, deliver_to="archive"))
     slice_count = wait_for_delivery(cluster, run_id, "pending", min_slice_count=3)["slice_count"]
@@ -87,10 +91,9 @@ def test_delivered_slice_count_never_goes_back(cluster, tmp_path):
     cluster.kill_node(holder_index)
     wait_until(lambda: "state" in cluster.get_status(run_id, other_index))
     delivery = get_delivery(cluster, run_id, other_index)
-    assert_promise(delivery["slice_count"] >= slice_count, delivery)
+    assert delivery["slice_count"] >= slice_count, delivery
 
 
-@known_issue("promise-132", is_race=True)
 def test_wait_sees_a_delivery_that_follows_the_retention(cluster, store_directory, tmp_path):
     store_directory.rmdir()
     job_path = write_job(tmp_path / "job.toml", deliver_to="archive", retention_days=1 / 86400)
@@ -98,10 +101,9 @@ def test_wait_sees_a_delivery_that_follows_the_retention(cluster, store_director
         time.sleep(3)
         store_directory.mkdir()
         _, stderr = process.communicate(timeout=60)
-    assert_promise(process.returncode == 0, stderr)
+    assert process.returncode == 0, stderr
 
 
-@known_issue("promise-133")
 def test_memory_of_a_delivery_does_not_grow_with_its_files(start_cluster, tmp_path):
     """At over 268 bytes per file, a million files exceed the daemon's 256 MiB."""
     file_count, slice_count = 1000, 25
@@ -126,10 +128,9 @@ while [ $index != {file_count} ]; do echo > tile_{"x" * 70}_$index; index=$((ind
         bytes_per_file = (measure_delivery_bytes(slice_count) - base_bytes) / (
             file_count * slice_count
         )
-    assert_promise(bytes_per_file <= 268, bytes_per_file)
+    assert bytes_per_file <= 268, bytes_per_file
 
 
-@known_issue("promise-227")
 def test_run_without_a_delivering_node_is_counted_as_failing(cluster, tmp_path):
     cluster.stop_nodes()
     for index in (1, 2):
@@ -147,4 +148,16 @@ def test_run_without_a_delivering_node_is_counted_as_failing(cluster, tmp_path):
         ]
         return re.search(rb"(?m)^parareal_delivery_failing_runs\S* [1-9]", b"\n".join(texts))
 
-    assert_promise(poll_until(is_counted, 3), "parareal_delivery_failing_runs is 0")
+    assert poll_until(is_counted, 30), "parareal_delivery_failing_runs is 0"
+
+
+def test_node_without_space_for_a_state_passes_its_deliveries_on(start_cluster, tmp_path):
+    cluster = configure_stores(start_cluster(3), archive={"directory": str(tmp_path)})
+    faults.mount_small_disks(cluster, 0)
+    faults.limit_blob_space(cluster, 0, 6)
+    # A state has over 8 MiB.
+    job = TINY_JOB | {"steps": 2, "slices": 2, "model": {"grid": [128, 128, 32]}}
+    job |= {"deliver_to": "archive"}
+    run_ids = [cluster.submit_by_http(job, f"run-{index}", node_index=1) for index in range(6)]
+    for run_id in run_ids:
+        wait_for_delivery(cluster, run_id, "delivered", node_index=1)
