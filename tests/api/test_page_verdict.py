@@ -80,8 +80,12 @@ def test_only_exact_saved_slices_have_no_error(
         assert browser.get_element("#error-note").is_displayed() == is_exact
 
 
-def test_long_slack_leaves_room_for_the_finish(browser: Browser) -> None:
-    with SyntheticCluster(node_count=4, run_count=1) as server, browser.emulate_viewport(1280, 900):
+@pytest.mark.parametrize("width_px", [1280, 1440])
+def test_long_slack_leaves_room_for_the_finish(browser: Browser, width_px: int) -> None:
+    with (
+        SyntheticCluster(node_count=4, run_count=1) as server,
+        browser.emulate_viewport(width_px, 900),
+    ):
         deadline_at_ms = round(1000 * time.time()) + 3 * 10**8
         server.runs[0].update(deadline_at_ms=deadline_at_ms, slack_s=200_000, owner="ana-maria")
         server.runs[0].update(state="queued", queue_position=100)
