@@ -23,8 +23,8 @@ constexpr size_t kMaxTemplateSizeBytes = size_t{16} << 20;
 // 2000-01-01, as in a bundle. A file with another time has been written by the launch.
 constexpr time_t kStagedFileTimeS = 946'684'800;
 
-Result<void> mark_as_staged(const fs::path& path) {
-  const std::array<timespec, 2> times{{{kStagedFileTimeS, 0}, {kStagedFileTimeS, 0}}};
+Result<void> mark_as_staged(const fs::path& path, long fraction_ns = 0) {
+  const std::array<timespec, 2> times{{{kStagedFileTimeS, 0}, {kStagedFileTimeS, fraction_ns}}};
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
   return make_errno_error("set the time of", path);
 }
@@ -53,6 +53,30 @@ std::map<std::string, struct stat> list_regular_files(const fs::path& directory)
 
 std::pair<time_t, long> get_change_time(const struct stat& status) {
   return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+// `chmod` and `ln` change a file's change time as `cp -p` onto it does. Only the latter replaces a
+// modification time that no other file has.
+Result<void> assign_unique_times(const fs::path& directory, const LaunchPlan& plan,
+                                 StagedFiles& files) {
+  constexpr long kStepNs = 1000;
+  for (long fraction_ns = 0; auto& [name, status] : files.statuses) {
+    if (!find_matching_pattern(plan.output_patterns, name) ||
+        find_matching_pattern(plan.state_patterns, name)) {
+      continue;
+    }
+    RETURN_IF_ERROR(mark_as_staged(directory / name, fraction_ns += kStepNs));
+    if (lstat((directory / name).c_str(), &status) != 0)
+      return make_errno_error("stat", directory / name);
+  }
+  return {};
+}
+
+bool is_unchanged(const struct stat& staged, const struct stat& status) {
+  const long fraction_ns = staged.st_mtim.tv_nsec;  // 0 on a file system with whole seconds.
+  return staged.st_ino == status.st_ino && staged.st_size == status.st_size &&
+         (get_change_time(staged) == get_change_time(status) ||
+          (fraction_ns != 0 && fraction_ns == status.st_mtim.tv_nsec));
 }
 
 // Change times are coarse. After this, any change gives a staged file another one.
@@ -213,6 +237,7 @@ Result<StagedFiles> create_work_directory(const fs::path& directory, const Model
   }
   RETURN_IF_ERROR(ModelFileStager(directory, image, plan, variables).stage_files());
   files.statuses = list_regular_files(directory);
+  RETURN_IF_ERROR(assign_unique_times(directory, plan, files));
   RETURN_IF_ERROR(wait_for_new_change_time(directory));
   return files;
 } catch (const fs::filesystem_error& error) {
@@ -224,9 +249,8 @@ Result<std::map<std::string, FileChange>> list_file_changes(const fs::path& dire
   std::map<std::string, FileChange> changes;
   for (const auto& [name, status] : list_regular_files(directory)) {
     const auto staged = staged_files.statuses.find(name);
-    const bool is_staged = staged != staged_files.statuses.end() &&
-                           staged->second.st_ino == status.st_ino &&
-                           get_change_time(staged->second) == get_change_time(status);
+    const bool is_staged =
+        staged != staged_files.statuses.end() && is_unchanged(staged->second, status);
     changes[name] = status.st_mtime != kStagedFileTimeS ? FileChange::kModified
                     : is_staged                         ? FileChange::kNone
                                                         : FileChange::kCopied;

@@ -74,6 +74,20 @@ def test_output_with_the_time_of_its_source_is_saved(tmp_path: Path) -> None:
     assert outputs == {"out/new": b"input", "out/replaced": b"input"}
 
 
+def test_link_or_change_of_mode_writes_no_file(tmp_path: Path) -> None:
+    script = """total=0
+[ $1 = 0 ] || { ln restart_$1 fort.10; chmod 444 restart_$1; read total < fort.10; }
+chmod 600 out_old; ln out_linked fort.11; cp -p input.txt out_equal; cp -p out_old out_other
+echo $((total + $2 - $1)) > restart_$2"""
+    files = dict.fromkeys(["input.txt", "out_old", "out_linked", "out_equal", "out_other"], "1")
+    job_path = write_job(tmp_path, script, files, state=["restart_*"], outputs=["out_*"])
+    (tmp_path / "model/command.bundle.toml").write_text('programs = ["chmod", "cp", "ln"]')
+    run_serial(job_path)
+    directory = tmp_path / "result/slice_00003"
+    assert (directory / "state/restart_8").read_text() == "8\n"
+    assert set(read_files(directory / "outputs", "*")) == {"out_equal", "out_other"}
+
+
 def test_links_resolve_in_the_work_directory(tmp_path: Path) -> None:
     script = "cat input.nml settings/input.nml previous.txt > restart.txt; echo $2 > config/step"
     files = {"config/input.nml": "old ", "config/input.nml.template": "{{viscosity}} "}
