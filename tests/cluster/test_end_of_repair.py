@@ -53,6 +53,19 @@ def test_repair_ends_once_every_part_of_a_data_set_has_its_copies(
     assert all(len(find_blob_files(cluster, digest)) == 3 for digest in digests)
 
 
+def test_copy_that_a_full_node_lacks_is_degraded(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 2, size_mib=300)
+    faults.fill_disk(cluster, 2)
+    wait_until(lambda: get_member(cluster, 2)["disk_full"])
+    write_forcing(tmp_path, day_count=30)
+    import_forcing(cluster, tmp_path)
+    assert min(len(find_blob_files(cluster, digest)) for digest in list_blobs(cluster)) == 2
+    assert count_degraded_items(cluster, 0) > 0
+
+
 def test_token_of_one_node_is_degraded_until_others_have_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, *HEARTBEAT_OPTIONS)
     cluster.run("token", "issue", "alice")

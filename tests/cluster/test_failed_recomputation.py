@@ -36,6 +36,12 @@ def test_fetch_names_the_failure_of_a_recomputation(
     error = cluster.run("fetch", run_id, "--raw", tmp_path / "raw", exit_code=2).stderr
     assert "its recomputation fails with" in error
     assert code in error
+    flag_path.unlink()
+    wait_until(
+        lambda: (
+            cluster.run("fetch", run_id, "--raw", tmp_path / "raw", exit_code=None).returncode == 0
+        )
+    )
 
 
 def test_differing_recomputation_fails_an_active_run(

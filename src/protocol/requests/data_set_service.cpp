@@ -132,6 +132,7 @@ void DataSetService::describe_copies(const pb::RunStatus& record, bool includes_
       if (names.empty()) {
         status.add_unavailable_digests(blob.digest());
       } else if (!has_required_copies(context_.membership, names) ||
+                 !has_all_copies(context_.membership, data_set.copy_count(), names) ||
                  count_missing_copies(context_.membership, blob.digest(), data_set.copy_count(),
                                       names) > 0) {
         status.set_degraded_blob_count(status.degraded_blob_count() + 1);

@@ -49,6 +49,24 @@ int count_missing_copies(const Membership& membership, const Digest& digest, int
       [&](const std::string& name) { return !contains_name(present_names, name); }));
 }
 
+bool has_all_copies(const Membership& membership, int copy_count,
+                    const std::vector<std::string>& names) {
+  int node_count = 0;
+  int present_count = 0;
+  std::set<std::string_view> domains;
+  std::set<std::string_view> present_domains;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (member->mode() != pb::NODE_MODE_ACTIVE || !membership.is_alive(*member)) continue;
+    ++node_count;
+    domains.insert(member->process().failure_domain());
+    if (!contains_name(names, member->name())) continue;
+    ++present_count;
+    present_domains.insert(member->process().failure_domain());
+  }
+  return present_count >= std::min(copy_count, node_count) &&
+         present_domains.size() >= std::min<size_t>(copy_count, domains.size());
+}
+
 bool has_required_copies(const Membership& membership, const std::vector<std::string>& names) {
   std::set<std::string_view> domains;
   for (const std::string& name : names) {

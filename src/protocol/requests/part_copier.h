@@ -20,6 +20,11 @@ std::vector<std::string> choose_copy_nodes(const Membership& membership, const D
 int count_missing_copies(const Membership& membership, const Digest& digest, int copy_count,
                          const std::vector<std::string>& present_names);
 
+// Whether `names` are as many active nodes and failure domains as the live nodes permit. Unlike
+// count_missing_copies, this includes the nodes that cannot take a copy now, such as full ones.
+bool has_all_copies(const Membership& membership, int copy_count,
+                    const std::vector<std::string>& names);
+
 // Whether the active ones of the nodes span two failure domains.
 bool has_required_copies(const Membership& membership, const std::vector<std::string>& names);
 
