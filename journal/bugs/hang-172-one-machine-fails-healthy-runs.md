@@ -15,7 +15,12 @@ The refusal of a continuation has the same timeout.
 **Rejected.** Never failing on one compute node: a model that always crashes would keep an autoscaled machine forever. One timeout for each node instead of each slice: after it, the node
 would again fail the whole queue within seconds.
 
-**Cost.** On a fleet of one machine, a model that always crashes fails after 10 minutes instead of seconds. A machine that stays alone for longer still fails the started runs,
-and two undersized machines without a third do so at once. `retry` repeats such runs.
+**Two or three undersized machines** failed the runs at once. They now wait for the same timeout if the worker's error indicates a lack of memory: SIGKILL, or a failed allocation.
+Any other crash on two machines still fails a run at once, so that a bug in a model shows quickly.
+
+**Cost.** On a fleet of one machine, a model that always crashes fails after 10 minutes instead of seconds. So does one that always exhausts the memory on a fleet of up to three.
+
+**Open.** Undersized machines that stay alone for over 10 minutes still fail the started runs, and `retry` repeats those. Until a larger machine joins, a model that needs twice the machine's memory and one
+that leaks without a bound give the same events. The first run must wait and the second must fail, or it keeps a rented machine for ever. Any timeout only moves the boundary. A job with `memory_gib` is not affected.
 
 **Tests.** `SoleSolverTest`, and `FleetFailureTest` in the simulator.

@@ -8,8 +8,8 @@
 
 **Fix.** The probe writes at most the free space that statvfs shows for blobs. The failure of a larger write needs no other explanation.
 
-**Limit.** Under a quota that statvfs does not show, the node still counts as full until the failed size fits.
+Under a quota that statvfs does not show, the node still counted as full until the failed size fitted. After ENOSPC or EDQUOT, the probe now halves the size until a write succeeds, and reports that size.
 
-**Cost.** None.
+**Cost.** The probe fills the quota for a moment, so it repeats the failed size only every 10 s. The reported space can be half of the real one.
 
 **Test.** `WriteProbeTest`.

@@ -15,6 +15,7 @@
 
 #include "api/backend.h"
 #include "api/principal.h"
+#include "common/digest.h"
 
 namespace parareal::api {
 
@@ -37,6 +38,7 @@ class Authenticator {
   Authenticator(std::string_view cluster_token, Backend& backend,
                 std::function<Clock::time_point()> get_time = get_boot_time);
 
+  void set_cluster_token(std::string_view token) { cluster_token_digest_ = compute_digest(token); }
   // `authorization` is the value of that header.
   bool has_cluster_token(std::string_view authorization) const;
   // Fails with kUnauthenticated, or with kUnavailable if the token's record cannot be read.
@@ -60,7 +62,7 @@ class Authenticator {
   void end_lookup(const std::string& token_id, const std::shared_ptr<Lookup>& lookup,
                   const Result<pb::DataSet>& record);
 
-  const Digest cluster_token_digest_;
+  Digest cluster_token_digest_;
   Backend& backend_;
   const std::function<Clock::time_point()> get_time_;
   std::map<std::string, Entry> entries_by_id_;

@@ -135,6 +135,32 @@ void read_expected_versions(JsonReader& body, pb::ClientRequest::SetNodeMode& re
   }
 }
 
+// A compute node knows only the started runs. Its view of the nodes must be available during a
+// partition too, so the counts are omitted if no storage node answers in time.
+void respond_with_queue_of_storage_node(Service& service, const pb::ClusterStatus& cluster,
+                                        const Responder& respond) {
+  constexpr std::chrono::milliseconds kTimeout{1000};
+  const auto handle_answer = [own_view = format_cluster(cluster), respond,
+                              has_responded =
+                                  std::make_shared<bool>(false)](const pb::ClientResponse& answer) {
+    if (std::exchange(*has_responded, true)) return;
+    json document = own_view;
+    const json storage_view = format_cluster(answer.cluster());
+    for (const char* key : {"active_run_count", "queued_run_count", "reserved_disk_bytes"}) {
+      if (answer.cluster().has_queue()) {
+        document[key] = storage_view.at(key);
+      } else {
+        document.erase(key);
+      }
+    }
+    respond(make_json_response(document));
+  };
+  pb::ClientRequest request;
+  request.mutable_get_cluster()->set_includes_queued_runs(true);
+  service.backend.send_request(request, handle_answer);
+  service.schedule(kTimeout, std::bind_front(handle_answer, pb::ClientResponse()));
+}
+
 }  // namespace
 
 Result<void> check_list_quorum(const pb::ClientResponse& list) {
@@ -159,7 +185,11 @@ Result<void> get_health(Service& service, const Request& request, const Responde
 }
 
 Result<void> get_cluster(Service& service, const Request& /*request*/, const Responder& respond) {
-  const auto handle_cluster = [respond](const pb::ClusterStatus& cluster) {
+  const auto handle_cluster = [&service, respond](const pb::ClusterStatus& cluster) {
+    const auto self = std::ranges::find(cluster.members(), cluster.answering_node_name(),
+                                        &pb::MemberStatus::name);
+    if (self != cluster.members().end() && self->role() == pb::NODE_ROLE_COMPUTE)
+      return respond_with_queue_of_storage_node(service, cluster, respond);
     respond(make_json_response(format_cluster(cluster)));
   };
   get_cluster_status(service.backend, forward_errors<pb::ClusterStatus>(respond, handle_cluster));

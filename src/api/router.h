@@ -28,6 +28,7 @@ class Router {
  public:
   Router(std::string_view token, Backend& backend, ClusterIdCheck check_cluster_id = {});
 
+  void set_cluster_token(std::string_view token) { authenticator_.set_cluster_token(token); }
   // Without a token, every request but those for the page's files and health fails alike. The
   // text of `header` stays valid until `callback` runs.
   void route_request(const RequestHeader& header, const Callback<RoutedRequest>& callback);

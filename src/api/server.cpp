@@ -43,7 +43,8 @@ class ListeningServer final : public Server {
  public:
   // Throws boost::system::system_error.
   ListeningServer(asio::io_context& io_context, const ServerConfig& config, Backend& backend)
-      : state_(new ServerState{{config.node_name, backend, make_scheduler(io_context)},
+      : config_(config),
+        state_(new ServerState{{config.node_name, backend, make_scheduler(io_context)},
                                Router(config.token, backend, config.check_cluster_id),
                                std::nullopt}),
         acceptor_(io_context, {asio::ip::make_address(config.listen_host), config.listen_port}) {
@@ -54,6 +55,17 @@ class ListeningServer final : public Server {
     accept_connection();
   }
 
+  Result<void> reload_credentials(const std::string& token) override {
+    state_->router.set_cluster_token(token);
+    try {
+      // An open connection keeps a reference to its SSL_CTX.
+      if (uses_tls()) state_->tls_context = make_tls_context(config_);
+    } catch (const boost::system::system_error& error) {
+      return make_error(ErrorCode::kInvalidArgument, "certificate_file={} is unusable: {}",
+                        config_.certificate_file, error.what());
+    }
+    return {};
+  }
   uint16_t get_port() const override { return acceptor_.local_endpoint().port(); }
   bool uses_tls() const override { return state_->tls_context.has_value(); }
 
@@ -73,6 +85,7 @@ class ListeningServer final : public Server {
     });
   }
 
+  const ServerConfig config_;
   std::shared_ptr<ServerState> state_;
   tcp::acceptor acceptor_;
 };

@@ -40,6 +40,8 @@ class Server {
                                                const ServerConfig& config, Backend& backend);
   virtual ~Server() = default;
 
+  // Replaces the token, and reads the certificate and its key again. Call it on that thread.
+  virtual Result<void> reload_credentials(const std::string& token) = 0;
   virtual uint16_t get_port() const = 0;
   virtual bool uses_tls() const = 0;
 };

@@ -97,6 +97,13 @@ Result<UnpackedBundle> BundleCache::open(const Digest& manifest_digest) const {
                         std::move(environment_layer));
 }
 
+bool BundleCache::release_disk_space(int64_t reserved_bytes) const {
+  std::error_code error;
+  const auto free_bytes = static_cast<int64_t>(fs::space(layers_directory_, error).available);
+  const int64_t limit_bytes = std::max<int64_t>(free_bytes - reserved_bytes, 0) / 4;
+  return error || limit_bytes >= max_size_bytes_ || evict_layers(layers_directory_, limit_bytes);
+}
+
 Result<CachedLayer> BundleCache::acquire_layer(const Digest& manifest_digest,
                                                const Manifest& manifest,
                                                const BundleBlobReader& read_blob) {

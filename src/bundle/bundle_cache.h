@@ -45,6 +45,9 @@ class BundleCache {
   // Opens a bundle without verifying its files, so another process must have just unpacked it.
   // Fails with kNotFound if it is absent.
   Result<UnpackedBundle> open(const Digest& manifest_digest) const;
+  // Evicts unused layers until the cache has at most a quarter of the size of the file system's
+  // free space beyond `reserved_bytes`. Returns false if the layers in use exceed that. Blocks.
+  bool release_disk_space(int64_t reserved_bytes) const;
 
  private:
   Result<CachedLayer> acquire_layer(const Digest& manifest_digest, const Manifest& manifest,

@@ -14,6 +14,11 @@ constexpr size_t kThreadCount = 2;
 constexpr std::chrono::seconds kOutcomeLifetime{5};
 // The cache may evict a bundle that has not been used for this time.
 constexpr std::chrono::minutes kIdleTimeout{10};
+// The same while the disk is short of space.
+constexpr std::chrono::seconds kShortIdleTimeout{5};
+constexpr std::chrono::seconds kEvictionPeriod{2};
+// What a node keeps free for its metadata.
+constexpr int64_t kReservedBytes = int64_t{128} << 20;
 
 Result<std::string> read_stored_blob(BlobStore& store, const BlobHandle& blob) {
   const BlobFile blob_file = store.get_file(blob);
@@ -62,8 +67,35 @@ UnpackOutcome attempt_unpacking(BlobStore& store, BundleCache& cache,
 }  // namespace
 
 BundleUnpacker::BundleUnpacker(boost::asio::io_context& event_loop, BlobStore& store,
-                               const std::filesystem::path& cache_directory)
-    : event_loop_(event_loop), store_(store), cache_(cache_directory), threads_(kThreadCount) {}
+                               const std::filesystem::path& cache_directory,
+                               std::function<void()> handle_release)
+    : event_loop_(event_loop),
+      store_(store),
+      cache_(cache_directory),
+      handle_release_(std::move(handle_release)),
+      threads_(kThreadCount) {
+  schedule_eviction();
+}
+
+// Blobs need the space too, and a full node unpacks nothing that would cause an eviction.
+void BundleUnpacker::schedule_eviction() {
+  const auto handle_eviction = [this](bool has_enough_space) {
+    const size_t erased_count = std::erase_if(entries_, [&](const auto& entry) {
+      return !has_enough_space && entry.second.handlers.empty() &&
+             Clock::now() > entry.second.used_at + kShortIdleTimeout;
+    });
+    if (erased_count > 0) handle_release_();
+    schedule_eviction();
+  };
+  eviction_timer_.expires_after(kEvictionPeriod);
+  eviction_timer_.async_wait([this, handle_eviction](boost::system::error_code error) {
+    if (error) return;
+    boost::asio::post(threads_, [this, handle_eviction] {
+      boost::asio::post(
+          event_loop_, std::bind_front(handle_eviction, cache_.release_disk_space(kReservedBytes)));
+    });
+  });
+}
 
 void BundleUnpacker::unpack_bundle(const Digest& manifest_digest, Handler handler) {
   std::vector<Handler>& handlers = entries_[manifest_digest].handlers;
@@ -79,6 +111,7 @@ void BundleUnpacker::unpack_bundle(const Digest& manifest_digest, Handler handle
 UnpackOutcome BundleUnpacker::poll_bundle(const Digest& manifest_digest,
                                           const std::function<void()>& handle_change) {
   Entry& entry = entries_[manifest_digest];
+  entry.used_at = Clock::now();
   std::vector<Digest>& missing_digests = entry.outcome.missing_digests;
   std::erase_if(missing_digests, [&](const Digest& digest) { return !!store_.find(digest); });
   const bool has_result = entry.outcome.bundle || entry.outcome.error;
@@ -96,7 +129,8 @@ void BundleUnpacker::finish_attempt(const Digest& manifest_digest, const UnpackO
   });
   Entry& entry = entries_.at(manifest_digest);
   entry.outcome = outcome;
-  entry.expiry_time = Clock::now() + kOutcomeLifetime;
+  entry.used_at = Clock::now();
+  entry.expiry_time = entry.used_at + kOutcomeLifetime;
   for (const Handler& handler : std::exchange(entry.handlers, {})) handler(outcome);
 }
 

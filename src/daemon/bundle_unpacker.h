@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <chrono>
 #include <functional>
@@ -26,8 +27,10 @@ class BundleUnpacker {
  public:
   using Handler = std::function<void(const UnpackOutcome&)>;
 
+  // `handle_release` is called when an unused bundle must make room on the disk.
   BundleUnpacker(boost::asio::io_context& event_loop, BlobStore& store,
-                 const std::filesystem::path& cache_directory);
+                 const std::filesystem::path& cache_directory,
+                 std::function<void()> handle_release);
 
   // `handler` gets the outcome of an attempt that ends later.
   void unpack_bundle(const Digest& manifest_digest, Handler handler);
@@ -42,14 +45,18 @@ class BundleUnpacker {
     UnpackOutcome outcome;
     std::vector<Handler> handlers;  // Not empty exactly while an attempt runs.
     Clock::time_point expiry_time;  // Of `outcome`.
+    Clock::time_point used_at;
   };
 
+  void schedule_eviction();
   void finish_attempt(const Digest& manifest_digest, const UnpackOutcome& outcome);
 
   boost::asio::io_context& event_loop_;
   BlobStore& store_;
   BundleCache cache_;
+  const std::function<void()> handle_release_;
   std::map<Digest, Entry> entries_;
+  boost::asio::steady_timer eviction_timer_{event_loop_};
   boost::asio::thread_pool threads_;  // Last, since its jobs use the other members.
 };
 

@@ -21,6 +21,7 @@
 #include "daemon/continuation_starter.h"
 #include "daemon/copy_check.h"
 #include "daemon/delivery_service.h"
+#include "daemon/file_watcher.h"
 #include "daemon/idle_monitor.h"
 #include "daemon/join.h"
 #include "daemon/member_file.h"
@@ -58,6 +59,8 @@ constexpr std::chrono::milliseconds kExitNoticeDelay{200};
 constexpr int64_t kMinFreeBytes = int64_t{64} << 20;
 // The reserve is this node's share of kMinFreeBytes, and at least this.
 constexpr int64_t kMinReserveSizeBytes = int64_t{2} << 20;
+// The heartbeat intervals between two reads of a compute node's credentials.
+constexpr int kCredentialPollCount = 2;
 
 // Moves the value of a successful `result` into `target`.
 template <typename Value>
@@ -65,13 +68,6 @@ Result<void> store_result(Result<Value> result, Value& target) {
   RETURN_IF_ERROR(result);
   target = *std::move(result);
   return {};
-}
-
-Result<void> check_sample_memory(const pb::Problem& problem, int64_t memory_bytes) {
-  if (get_required_memory_bytes(problem) <= memory_bytes) return {};
-  return make_error(ErrorCode::kResourceExhausted,
-                    "a solve needs {} bytes of memory, but this node has memory_bytes={}",
-                    get_required_memory_bytes(problem), memory_bytes);
 }
 
 uint64_t generate_random_seed() {
@@ -92,6 +88,10 @@ class Daemon {
   Daemon(DaemonConfig config, Logger& logger) : config_(std::move(config)), logger_(logger) {}
 
   Result<void> start() {
+    if (config_.node.role == pb::NODE_ROLE_COMPUTE) {
+      credential_watcher_.emplace(
+          std::vector{config_.certificate_file, config_.key_file, config_.token_file});
+    }
     std::string token;
     RETURN_IF_ERROR(store_result(read_token(config_.token_file), token));
     RETURN_IF_ERROR(
@@ -122,13 +122,14 @@ class Daemon {
     NodeConfig node_config = config_.node;
     if (node_config.memory_bytes == 0 || node_config.memory_bytes > get_memory_limit_bytes())
       node_config.memory_bytes = get_memory_limit_bytes();
-    start_workers();
+    start_workers(node_config.memory_bytes);
     start_bundle_services();
     node_config.models = list_models();
     node_config.bundle_runtimes = bundle_policy_->list_runtimes();
     RETURN_IF_ERROR(start_transport());
     RETURN_IF_ERROR(start_node_and_api(node_config, stored_state, token));
     if (config_.idle_timeout_s > 0) start_idle_monitor();
+    if (credential_watcher_) watch_credentials();
     logger_.write_log(
         LogLevel::kInfo,
         fmt::format("parareald {} started: address={} api_url={} blob_count={} models={}",
@@ -216,7 +217,7 @@ class Daemon {
     return {transfer_loop_.get_executor(), large_blob_pool_.get_executor()};
   }
 
-  void start_workers() {
+  void start_workers(int64_t memory_bytes) {
     worker_directories_.emplace(get_temporary_root(),
                                 get_node_key(config_.node.name, config_.data_directory),
                                 transfer_loop_.get_executor());
@@ -227,7 +228,10 @@ class Daemon {
     options.cpu_class = config_.node.cpu_class;
     const int slot_count = std::max(config_.node.solve_slot_count, 1);
     options.max_idle_count *= slot_count;
-    options.max_resident_size_bytes *= slot_count;
+    options.max_preparing_count *= slot_count;
+    // The scheduler does not count the memory of idle workers.
+    options.max_resident_size_bytes =
+        std::min<int64_t>(options.max_resident_size_bytes * slot_count, memory_bytes / 4);
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);
     problem_completer_.emplace(event_loop_.get_executor(), *store_, options.command);
     task_runner_.emplace(
@@ -242,7 +246,8 @@ class Daemon {
     bundle_policy_.emplace(config_);
     if (const Result<void> checked = bundle_policy_->check_origin(/*is_registered=*/true); !checked)
       logger_.write_log(LogLevel::kWarning, checked.error().message);
-    bundle_unpacker_.emplace(event_loop_, *store_, config_.bundle_cache_directory);
+    bundle_unpacker_.emplace(event_loop_, *store_, config_.bundle_cache_directory,
+                             [this] { worker_pool_->end_all_idle_workers(); });
     model_registry_.emplace(event_loop_, *store_, config_,
                             [this] { host_->set_models(list_models()); });
   }
@@ -351,14 +356,7 @@ class Daemon {
           std::ranges::move(delivery_service_->get_metrics(), std::back_inserter(metrics));
           return metrics;
         },
-        [this, memory_bytes = node_config.memory_bytes](
-            const pb::Job& job, const api::Callback<SolverSample>& callback) {
-          if (const Result<void> memory = check_sample_memory(job.problem(), memory_bytes); !memory)
-            return asio::post(event_loop_, std::bind_front(callback, memory.error()));
-          sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
-                     problem_completer_->get_command(), job, callback);
-        },
-        config_.cost_scale});
+        std::bind_front(&Daemon::sample_job_in_free_memory, this), config_.cost_scale});
     continuation_starter_.emplace(event_loop_, *backend_);
     delivery_service_.emplace(event_loop_, *backend_, logger_, config_.node);
     RETURN_IF_ERROR(delivery_service_->start(config_.stores));
@@ -374,8 +372,45 @@ class Daemon {
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
+  void sample_job_in_free_memory(const pb::Job& job, const api::Callback<SolverSample>& callback) {
+    const int64_t size_bytes = get_required_memory_bytes(job.problem());
+    if (!host_->reserve_memory(size_bytes)) {
+      const Error error = make_error(
+          ErrorCode::kResourceExhausted,
+          "a solve needs {} bytes of memory, which this node lacks beside its running solves",
+          size_bytes);
+      return asio::post(event_loop_, std::bind_front(callback, error));
+    }
+    const auto handle_sample = [this, size_bytes, callback](Result<SolverSample> sample) {
+      host_->release_memory(size_bytes);
+      callback(std::move(sample));
+    };
+    sample_job(event_loop_.get_executor(), *store_, *worker_pool_,
+               problem_completer_->get_command(), job, handle_sample);
+  }
+
+  // A fleet cannot be restarted in each step of a rotation without losing its running solves.
+  void watch_credentials() {
+    const auto reload_credentials = [this]() -> Result<void> {
+      RETURN_IF_ERROR(tls_context_->reload(config_.certificate_file, config_.key_file));
+      const Result<std::string> token = read_token(config_.token_file);
+      RETURN_IF_ERROR(token);
+      return server_->reload_credentials(*token);
+    };
+    const auto handle_change = [this, reload_credentials] {
+      const Result<void> outcome = reload_credentials();
+      logger_.write_log(outcome ? LogLevel::kInfo : LogLevel::kWarning,
+                        outcome ? "reloaded the changed credentials"
+                                : "cannot reload the credentials: " + outcome.error().message);
+    };
+    credential_watcher_->start(kCredentialPollCount * config_.node.heartbeat_interval,
+                               [this, handle_change] { asio::post(event_loop_, handle_change); });
+  }
+
   void start_idle_monitor() {
+    // A machine that cannot do its only work must leave, so that an autoscaler replaces it.
     const auto get_slot_time_s = [this] {
+      if (host_->repeats_local_failures()) return 0.0;
       return host_->get_trace().get_busy_seconds() +
              host_->get_gang_statistics().reserved_seconds_total;
     };
@@ -480,6 +515,7 @@ class Daemon {
   std::optional<DeliveryService> delivery_service_;
   std::unique_ptr<api::Server> server_;
   std::optional<IdleMonitor> idle_monitor_;
+  std::optional<FileWatcher> credential_watcher_;
 };
 
 ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {

@@ -262,7 +262,8 @@ void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;
   // The scheduler counts the memory of tasks alone.
-  if (get_required_memory_bytes(job->problem()) <= kMaxPreparedWorkerSizeBytes)
+  if (get_required_memory_bytes(job->problem()) <= kMaxPreparedWorkerSizeBytes &&
+      !services_.worker_pool.is_at_preparation_limit())
     services_.worker_pool.prepare_worker(*job);
   services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }

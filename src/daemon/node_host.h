@@ -63,6 +63,13 @@ class NodeHost final : private Environment {
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
 
   void begin_handover() { node_->begin_handover(); }
+  bool reserve_memory(int64_t size_bytes) {
+    return !is_stopped_ && node_->reserve_memory(size_bytes);
+  }
+  void release_memory(int64_t size_bytes) {
+    if (!is_stopped_) node_->release_memory(size_bytes);
+  }
+  bool repeats_local_failures() const { return !is_stopped_ && node_->repeats_local_failures(); }
   void announce_exit() { node_->announce_exit(); }
   bool has_handed_over() const { return is_stopped_ || node_->has_handed_over(); }
   bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }

@@ -298,6 +298,16 @@ void Node::begin_handover() {
   components_->context.runtime.process_event([&] { components_->work_handover.begin(); });
 }
 
+bool Node::reserve_memory(int64_t size_bytes) {
+  return components_->scheduler.reserve_memory(size_bytes);
+}
+
+void Node::release_memory(int64_t size_bytes) { components_->scheduler.release_memory(size_bytes); }
+
+bool Node::repeats_local_failures() const {
+  return components_->scheduler.repeats_local_failures();
+}
+
 bool Node::has_handed_over() const {
   return components_->work_handover.is_complete() && components_->log_shipper.has_shipped_all();
 }

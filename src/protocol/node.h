@@ -68,6 +68,12 @@ class Node {
   void begin_handover();
   bool has_handed_over() const;
 
+  // Keeps tasks from the memory of a launch that is no task. Returns false unless it is free.
+  bool reserve_memory(int64_t size_bytes);
+  void release_memory(int64_t size_bytes);
+  // Whether the slots are used only by tasks that keep failing for a fault of this node.
+  bool repeats_local_failures() const;
+
   // Whether the node has joined the cluster. Until then it answers clients with kUnavailable.
   bool is_ready() const;
   NodeStatistics get_statistics() const;

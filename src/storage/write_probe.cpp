@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <utility>
 #include <vector>
 
 #include "storage/blob_file.h"
@@ -16,6 +17,7 @@ namespace {
 
 // RLIMIT_FSIZE is permanent but admits smaller blobs, so it counts only after a recent failure.
 constexpr std::chrono::seconds kSizeLimitLifetime{60};
+constexpr std::chrono::seconds kQuotaLifetime{10};
 
 // Makes each system call that stores a blob. Returns errno, or 0 on success.
 int write_zeros(const std::filesystem::path& path, int64_t size_bytes) {
@@ -54,6 +56,18 @@ bool is_storage_creation_error(int error_number) {
   return std::ranges::count(kErrorNumbers, error_number) > 0;
 }
 
+bool is_space_error(int error_number) { return error_number == ENOSPC || error_number == EDQUOT; }
+
+// Returns the largest of half, a quarter and so on of `size_bytes` that can be written, or 0 if
+// that is less than a chunk. A network file system may report its quota only at the fsync.
+int64_t find_writable_fraction(const std::filesystem::path& path, int64_t size_bytes) {
+  while (std::cmp_greater_equal(size_bytes /= 2, kBlobChunkSizeBytes)) {
+    const int error_number = write_zeros(path, size_bytes);
+    if (!is_space_error(error_number)) return error_number == 0 ? size_bytes : 0;
+  }
+  return 0;
+}
+
 int64_t get_max_file_size_bytes() {
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   getrlimit(RLIMIT_FSIZE, &limit);
@@ -63,6 +77,11 @@ int64_t get_max_file_size_bytes() {
 }  // namespace
 
 void WriteProbe::record_failure(int64_t size_bytes) {
+  raise_failed_size(size_bytes);
+  has_new_failure_ = true;
+}
+
+void WriteProbe::raise_failed_size(int64_t size_bytes) {
   int64_t previous_size_bytes = failed_size_bytes_;
   while (previous_size_bytes < size_bytes &&
          !failed_size_bytes_.compare_exchange_weak(previous_size_bytes, size_bytes)) {
@@ -70,13 +89,20 @@ void WriteProbe::record_failure(int64_t size_bytes) {
 }
 
 int64_t WriteProbe::measure_writable_bytes(const std::filesystem::path& path, int64_t free_bytes) {
+  // Each attempt at the failed size fills the quota, in which the other blobs are being written.
+  if (Clock::now() < quota_expiry_time_ && !has_new_failure_) return quota_bytes_;
+  has_new_failure_ = false;
+  quota_expiry_time_ = {};
   const int64_t size_bytes = std::min(failed_size_bytes_.exchange(0), free_bytes);
   const int error_number =
       size_bytes > 0 ? write_zeros(path, size_bytes) : create_unnamed_file(path.parent_path());
   if (size_bytes > 0 ? is_storage_write_error(error_number)
                      : is_storage_creation_error(error_number)) {
-    record_failure(size_bytes);
-    return 0;
+    raise_failed_size(size_bytes);
+    if (!is_space_error(error_number)) return 0;
+    quota_bytes_ = find_writable_fraction(path, size_bytes);
+    if (quota_bytes_ > 0) quota_expiry_time_ = Clock::now() + kQuotaLifetime;
+    return quota_bytes_;
   }
   if (error_number == EFBIG) size_limit_expiry_time_ = Clock::now() + kSizeLimitLifetime;
   return Clock::now() < size_limit_expiry_time_ ? get_max_file_size_bytes() : INT64_MAX;

@@ -19,9 +19,28 @@ TEST(WriteProbeTest, FailedWriteAboveTheFreeSpaceLeavesThatSpaceUsable) {
   }});
   WriteProbe probe;
   probe.record_failure(4 * kWritableBytes);
-  // A limit that statvfs does not show, such as a quota.
-  EXPECT_EQ(probe.measure_writable_bytes(path, /*free_bytes=*/8 * kWritableBytes), 0);
   EXPECT_GE(probe.measure_writable_bytes(path, /*free_bytes=*/kWritableBytes), kWritableBytes);
+}
+
+TEST(WriteProbeTest, QuotaThatStatvfsDoesNotShowLeavesItsSpaceUsable) {
+  constexpr auto kQuotaBytes = static_cast<int64_t>(2 * kBlobChunkSizeBytes);
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "probe";
+  int64_t quota_bytes = kQuotaBytes;
+  const ScopedDiskFaults faults(
+      {.should_fail_write =
+           [&](int descriptor) { return lseek(descriptor, 0, SEEK_CUR) >= quota_bytes; },
+       .write_error_number = EDQUOT});
+  WriteProbe probe;
+  const auto measure_after_failure = [&](int64_t size_bytes) {
+    probe.record_failure(size_bytes);
+    return probe.measure_writable_bytes(path, /*free_bytes=*/8 * kQuotaBytes);
+  };
+  EXPECT_EQ(measure_after_failure(4 * kQuotaBytes), kQuotaBytes);
+  quota_bytes = 0;
+  EXPECT_EQ(measure_after_failure(1), 0);
+  quota_bytes = INT64_MAX;
+  EXPECT_EQ(probe.measure_writable_bytes(path, /*free_bytes=*/8 * kQuotaBytes), INT64_MAX);
 }
 
 }  // namespace

@@ -36,6 +36,18 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(
   return tls_context;
 }
 
+Result<void> TlsContext::reload(const std::filesystem::path& certificate_file,
+                                const std::filesystem::path& key_file) {
+  const Result<std::unique_ptr<TlsContext>> loaded = create(certificate_file, key_file);
+  RETURN_IF_ERROR(loaded);
+  SSL_CTX_set_cert_verify_callback((*loaded)->context_.get(), verify_peer_certificate, this);
+  const std::scoped_lock lock(mutex_);
+  // Each session keeps a reference to its SSL_CTX.
+  context_.swap((*loaded)->context_);
+  trusted_certificates_.swap((*loaded)->trusted_certificates_);
+  return {};
+}
+
 Result<void> TlsContext::load_certificates(const std::filesystem::path& certificate_file) {
   if (const OpensslPointer<BIO> file(BIO_new_file(certificate_file.c_str(), "r"), BIO_free_all);
       file) {
@@ -57,14 +69,17 @@ Result<void> TlsContext::load_certificates(const std::filesystem::path& certific
 // Replaces the verification of the chain. The handshake still proves possession of the key.
 int TlsContext::verify_peer_certificate(X509_STORE_CTX* store_context, void* tls_context) {
   const X509* peer_certificate = X509_STORE_CTX_get0_cert(store_context);
+  const TlsContext& context = *static_cast<const TlsContext*>(tls_context);
+  const std::scoped_lock lock(context.mutex_);
   const bool is_trusted = std::ranges::any_of(
-      static_cast<const TlsContext*>(tls_context)->trusted_certificates_,
+      context.trusted_certificates_,
       [&](const auto& certificate) { return X509_cmp(certificate.get(), peer_certificate) == 0; });
   if (!is_trusted) X509_STORE_CTX_set_error(store_context, X509_V_ERR_CERT_UNTRUSTED);
   return is_trusted ? 1 : 0;
 }
 
 OpensslPointer<SSL> TlsContext::create_session() const {
+  const std::scoped_lock lock(mutex_);
   OpensslPointer<SSL> session(SSL_new(context_.get()), SSL_free);
   CHECK(session != nullptr, "SSL_new failed: {}", take_openssl_error());
   return session;

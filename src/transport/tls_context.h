@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "common/result.h"
@@ -20,6 +21,9 @@ class TlsContext {
   static Result<std::unique_ptr<TlsContext>> create(const std::filesystem::path& certificate_file,
                                                     const std::filesystem::path& key_file);
 
+  // Applies to later handshakes. Changes nothing if the files are unusable.
+  Result<void> reload(const std::filesystem::path& certificate_file,
+                      const std::filesystem::path& key_file);
   OpensslPointer<SSL> create_session() const;
 
  private:
@@ -28,7 +32,8 @@ class TlsContext {
   Result<void> load_certificates(const std::filesystem::path& certificate_file);
   static int verify_peer_certificate(X509_STORE_CTX* store_context, void* tls_context);
 
-  const OpensslPointer<SSL_CTX> context_;
+  mutable std::mutex mutex_;
+  OpensslPointer<SSL_CTX> context_;
   std::vector<OpensslPointer<X509>> trusted_certificates_;
 };
 

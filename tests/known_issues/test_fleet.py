@@ -6,13 +6,11 @@ import shutil
 
 from support import faults
 from support.command_models import write_command_job, write_counter_job
-from support.compute_nodes import list_members, start_compute_nodes
-from support.harness import is_process_running, poll_until, wait_until
-from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.compute_nodes import start_compute_nodes
+from support.harness import poll_until, wait_until
 from support.run_records import restart_with_keys
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
-    RECOVERY_TIMEOUT_S,
     SLEEPING_JOB,
     TINY_JOB,
     assert_promise,
@@ -20,50 +18,6 @@ from support.scenarios import (
     known_issue,
     submit_to_node,
 )
-
-
-@known_issue("hang-179")
-def test_compute_node_follows_a_rotation_of_credentials(start_cluster, tmp_path):
-    cluster = start_cluster(1, *HEARTBEAT_OPTIONS)
-    (node,) = start_compute_nodes(cluster, 1)
-    cluster.run("cluster", "init", "--directory", tmp_path / "new", "127.0.0.1", "127.0.0.2")
-    certificate_path = cluster.directory / "cluster.crt"
-    old_text, new_text = certificate_path.read_text(), (tmp_path / "new/cluster.crt").read_text()
-
-    def restart_storage_node():
-        """Returns whether the compute node has rejoined, or has exited for its restart."""
-        cluster.kill_node(0)
-        cluster.start_nodes()
-        return poll_until(
-            lambda: (
-                node.process.poll() is not None
-                or list_members(cluster).get(node.name, {}).get("alive")
-            ),
-            RECOVERY_TIMEOUT_S,
-        )
-
-    certificate_path.write_text(old_text + new_text)
-    restart_storage_node()
-    certificate_path.write_text(new_text + old_text)
-    shutil.copy(tmp_path / "new/cluster.key", cluster.directory)
-    assert_promise(restart_storage_node(), node.read_log()[-500:])
-
-
-@known_issue("promise-172")
-def test_compute_node_counts_the_queued_runs(start_cluster):
-    cluster = start_cluster(3, "--solve-slots", 0)
-    restart_with_keys(cluster, max_started_runs=1)
-    cluster.start_compute_node("compute")
-    wait_until(lambda: "compute" in list_members(cluster))
-    for index in range(4):
-        submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}")
-    cluster.nodes.append(list_members(cluster)["compute"])
-
-    def count_queued_runs(node_index):
-        return cluster.send_request(node_index, "GET", "/v1/cluster").body["queued_run_count"]
-
-    wait_until(lambda: count_queued_runs(0))
-    assert_promise(poll_until(lambda: count_queued_runs(3), 5), "queued_run_count is 0")
 
 
 @known_issue("promise-173")
@@ -149,32 +103,6 @@ def test_continuation_survives_a_slow_transfer_of_its_bundle(start_cluster, tmp_
     client.run("release", run_id)
     error = poll_until(lambda: cluster.get_status(run_id).get("error"), 20)
     assert_promise(not error, error)
-
-
-@known_issue("promise-170", is_race=True)
-def test_gangs_fit_into_the_memory_of_their_node(
-    start_cluster, make_job, model_environment, tmp_path
-):
-    """Each solve marks its share of the state in a file while it runs, and allocates nothing."""
-    members = """
-    def advance_tile(self, state, first_step_index, step_count, tile):
-        return self.advance_fine(state, first_step_index, step_count)
-"""
-    marker = f'pathlib.Path(f"{tmp_path}/tile-{{os.getpid()}}-{{heat.size}}")'
-    step_body = f"path = {marker}; path.touch(); time.sleep(0.2); path.unlink()"
-    write_slab_python_model(tmp_path / "model", step_body, members=members)
-    cluster = start_cluster(3, "--solve-slots", 0, environment=model_environment)
-    keys = SLAB_JOB | {"steps": 400, "model": {"source": str(tmp_path / "model/slab.model.py")}}
-    for _ in range(3):
-        cluster.submit(make_job(**keys, memory_gib=0.4, splitting=True))
-    start_compute_nodes(cluster, 1, "--memory-gib", 0.6, slot_count=3)
-
-    def sum_memory_gib():
-        tiles = [path.name.split("-")[1:] for path in tmp_path.glob("tile-*")]
-        return sum(0.4 * int(size) / 2 for pid, size in tiles if is_process_running(pid))
-
-    wait_until(sum_memory_gib)
-    assert_promise(not poll_until(lambda: sum_memory_gib() > 0.6, 10), sum_memory_gib())
 
 
 @known_issue("hang-101")

@@ -1,16 +1,12 @@
-"""Fleets of one machine, and nodes with little disk space for states."""
-
-import time
+"""Fleets of one machine."""
 
 import pytest
-from support import faults
 from support.compute_nodes import start_compute_nodes
 from support.harness import poll_until, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.run_records import restart_with_keys
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
-    TINY_JOB,
     assert_promise,
     known_issue,
 )
@@ -38,20 +34,3 @@ def test_crashing_runs_do_not_block_a_healthy_run_of_their_model(cluster, make_j
     wait_until(has_crashed)
     has_started = poll_until(lambda: cluster.get_status(run_id)["state"] != "queued", 15)
     assert_promise(has_started, has_crashed())
-
-
-@known_issue("hang-283", is_race=True)
-def test_iterating_run_that_fits_no_cache_does_not_stop_another(cluster, tmp_path):
-    """Each cache has space for 7 states of 4 MiB."""
-    for index in range(2):
-        cache_directory = faults.mount_tmpfs(cluster, tmp_path / f"cache-{index}", "size=158m")
-        cluster.start_compute_node(
-            f"compute-{index}", solve_slots=2, data_directory=str(cache_directory), disk_share=1
-        )
-    cost = {"mode": "sleep", "step_cost_us": 30_000}
-    job = TINY_JOB | {"cost": cost, "model": {"grid": [128, 128, 32]}}
-    cluster.submit_by_http(job | {"steps": 240, "slices": 6, "tolerance": 1e-2})
-    time.sleep(12)
-    run_id = cluster.submit_by_http(job | {"steps": 80, "slices": 8})
-    is_complete = poll_until(lambda: cluster.get_status(run_id)["state"] == "complete", 22)
-    assert_promise(is_complete, cluster.get_status(run_id).get("stall_cause"))

@@ -208,6 +208,9 @@ void GangLeader::advance_gang() {
   // Members that cannot start never begin an attempt, and would be recruited again without end.
   if (recruiter_.take_start_failure() && !recruiter_.has_started_member())
     count_failure(latest_task_, GangFailure::Cause::kMember);
+  // The ledger divides only slots. A plain task has the node reclaim the other gangs' memory.
+  if (has_request_with_input() && recruiter_.is_blocked_by_memory())
+    decline_slices(latest_task_, 1);
   maintain_sweeps();
   const SweepQueue::Limits limits = get_limits();
   if (queue_.get_current_task() || has_request_with_input() || queue_.has_next_task(limits))

@@ -58,6 +58,12 @@ bool GangRecruiter::has_started_member() const {
   return std::ranges::count(members_, Report::STATE_QUEUED, &Member::state) < std::ssize(members_);
 }
 
+bool GangRecruiter::is_blocked_by_memory() const {
+  return members_.empty() &&
+         !context_.runtime.has_elapsed(memory_refused_at_, kRefusalAvoidanceTime) &&
+         list_candidates(/*size=*/1, /*max_count=*/1, /*must_avoid_failures=*/true).empty();
+}
+
 std::optional<Instant> GangRecruiter::find_work_deadline() const {
   std::optional<Instant> deadline;
   for (const Member& member : members_) {
@@ -338,6 +344,7 @@ bool GangRecruiter::handle_report(const Report& report) {
   const Instant now = context_.runtime.get_time();
   if (report.state() == Report::STATE_ENDED || !Report::State_IsValid(report.state())) {
     record_refusal(member->node_name);
+    if (report.lacks_memory()) memory_refused_at_ = now;
     has_start_failure_ |= member->state == Report::STATE_STARTING;
     if (member->state == Report::STATE_QUEUED) {
       members_.erase(member);

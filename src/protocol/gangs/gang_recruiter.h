@@ -39,6 +39,8 @@ class GangRecruiter {
   std::optional<Instant> find_work_deadline() const;
   // Whether, since the last call, a member has ended while it created its model.
   bool take_start_failure() { return std::exchange(has_start_failure_, false); }
+  // Whether the gang has no member and no node left to ask, and some have just refused for memory.
+  bool is_blocked_by_memory() const;
   std::set<GangMemberId> list_member_ids() const;
   std::vector<uint32_t> get_node_hashes() const;
   // The best `size` of the members that are ready, or all of them.
@@ -106,6 +108,7 @@ class GangRecruiter {
   int refusal_count_ = 0;  // Halved by each member that gets its slot.
   bool has_start_failure_ = false;
   Instant exhausted_at_ = kDistantPast;
+  Instant memory_refused_at_ = kDistantPast;
   CallbackGuard guard_;
 };
 

@@ -62,7 +62,8 @@ void SlotLeaseTable::update_leases() {
 Report::State SlotLeaseTable::advance_lease(Lease& lease) {
   if (context_.runtime.has_elapsed(lease.confirmed_at, kMemberLeaseTimeout))
     return Report::STATE_ENDED;
-  if (lease.task_id == 0) {
+  const bool is_new = lease.task_id == 0;
+  if (is_new) {
     if (!lease.run->fetch_job(lease.leader_name, update_call_)) {
       // The leader would await this member instead of recruiting one that can store the inputs.
       const bool lacks_space = lease.run->has_definition() && lease.run->lacks_space_for_input();
@@ -71,18 +72,20 @@ Report::State SlotLeaseTable::advance_lease(Lease& lease) {
     ScheduledTask task;
     task.run = lease.run;
     task.member_id = lease.report.member_id();
+    task.gang_end_index = lease.report.role().end_index();
     task.is_stealable = false;
     task.handler = [](const TaskOutcome&) {};
     lease.task_id = scheduler_.submit(std::move(task));
-    if (scheduler_.estimate_queue_delay(*scheduler_.find_task(lease.task_id)) >
-        lease.max_queue_delay) {
-      return Report::STATE_ENDED;
-    }
   }
   const ScheduledTask* task = scheduler_.find_task(lease.task_id);
   if (!task) return Report::STATE_ENDED;
-  if (!task->has_started()) return Report::STATE_QUEUED;
-  return lease.has_model ? Report::STATE_READY : Report::STATE_STARTING;
+  if (task->has_started()) return lease.has_model ? Report::STATE_READY : Report::STATE_STARTING;
+  // The other gangs may keep their memory for hours.
+  lease.report.set_lacks_memory(scheduler_.count_missing_memory_bytes(*task) > 0);
+  const bool is_refused =
+      lease.report.lacks_memory() ||
+      (is_new && scheduler_.estimate_queue_delay(*task) > lease.max_queue_delay);
+  return is_refused ? Report::STATE_ENDED : Report::STATE_QUEUED;
 }
 
 bool SlotLeaseTable::update_report(Lease& lease, bool is_reclaimed) {
@@ -130,25 +133,37 @@ std::set<GangMemberId> SlotLeaseTable::choose_reclaimed_members() const {
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
     if (task.is_member()) {
       members.push_back(&task);
-    } else if (task.get_slot_count() > unreserved_count && !task.needs_idle_slot() &&
-               task.state != ScheduledTask::State::kRunning &&
+    } else if (!task.needs_idle_slot() && task.state != ScheduledTask::State::kRunning &&
                task.state != ScheduledTask::State::kDelegated &&
                context_.runtime.has_elapsed(task.submitted_at, kReclaimDelay) &&
                (!waiting_task || get_rank(&task) < get_rank(waiting_task)) &&
+               (task.get_slot_count() > unreserved_count ||
+                scheduler_.count_missing_memory_bytes(task) > 0) &&
                !can_run_elsewhere(task)) {
       waiting_task = &task;
     }
   }
   if (!waiting_task) return {};
   std::erase_if(members, [&](auto* member) { return get_rank(member) < get_rank(waiting_task); });
-  const int missing_count = waiting_task->get_slot_count() - unreserved_count;
-  if (missing_count > std::ssize(members)) return {};
   std::ranges::stable_sort(members, {}, [&](const ScheduledTask* member) {
     return std::pair(-get_rank(member), member->has_started());
   });
   std::set<GangMemberId> member_ids;
-  for (const ScheduledTask* member : std::span(members).first(missing_count))
-    member_ids.insert(member->member_id);
+  // Only the last member of a gang frees its memory.
+  int64_t missing_bytes = scheduler_.count_missing_memory_bytes(*waiting_task);
+  for (const ScheduledTask* member : members) {
+    if (missing_bytes <= 0 || !member->has_started() || member_ids.contains(member->member_id))
+      continue;
+    missing_bytes -= scheduler_.get_memory_bytes(*member);
+    for (const ScheduledTask* other : members) {
+      if (other->get_gang() == member->get_gang()) member_ids.insert(other->member_id);
+    }
+  }
+  const int missing_count = waiting_task->get_slot_count() - unreserved_count;
+  if (missing_bytes > 0 || missing_count > std::ssize(members)) return {};
+  for (const ScheduledTask* member : members) {
+    if (std::ssize(member_ids) < missing_count) member_ids.insert(member->member_id);
+  }
   return member_ids;
 }
 

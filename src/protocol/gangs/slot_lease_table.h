@@ -41,7 +41,8 @@ class SlotLeaseTable {
   bool update_report(Lease& lease, bool is_reclaimed);
   pb::Envelope make_report_message(const Lease& lease) const;
   bool can_run_elsewhere(const ScheduledTask& task) const;
-  // The fewest members whose slots let the most urgent task start that can run nowhere else.
+  // The fewest members whose slots and memory let the most urgent task start that can run nowhere
+  // else.
   std::set<GangMemberId> choose_reclaimed_members() const;
   void handle_recruit_request(const pb::Envelope& message);
   void handle_lease(const pb::Envelope& message);

@@ -374,7 +374,7 @@ void Membership::merge_compute_node(const pb::Member& member, bool is_rumor) {
     // The messages that arrive just after a long pause may be as old as the pause.
     if (!is_suspected_or_removed(member) && compute_table_.get_entries().size() < kMaxTableSize &&
         runtime_.has_elapsed(long_pause_end_time_, kRetryPeriod)) {
-      store(member, is_rumor);
+      store(restore_forgotten_mode(member), is_rumor);
     }
     return;
   }
@@ -392,9 +392,26 @@ void Membership::merge_compute_node(const pb::Member& member, bool is_rumor) {
   handle_own_entry(std::move(merged));
 }
 
+// The process may have been cut off since before an operator changed its mode.
+pb::Member Membership::restore_forgotten_mode(pb::Member member) const {
+  for (const ForgottenMode& forgotten : forgotten_modes_) {
+    if (forgotten.disk_id == member.process().disk_id() &&
+        forgotten.version > member.mode_version()) {
+      member.set_mode(forgotten.mode);
+      member.set_mode_version(forgotten.version);
+    }
+  }
+  return member;
+}
+
 void Membership::forget_compute_node(const std::string& name) {
   const pb::Member* member = compute_table_.find(name);
   if (!member) return;
+  if (member->mode_version() > 0) {
+    if (forgotten_modes_.size() == kMaxForgottenModeCount) forgotten_modes_.pop_front();
+    forgotten_modes_.push_back(
+        {member->process().disk_id(), member->mode(), member->mode_version()});
+  }
   unindex_address(*member);
   suspicions_.erase(name);
   compute_table_.erase(name);

@@ -1,6 +1,7 @@
 // The roster, the compute nodes, and this node's view of who is alive.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -143,6 +144,13 @@ class Membership {
     bool is_dead = false;
   };
 
+  struct ForgottenMode {
+    uint64_t disk_id;
+    pb::NodeMode mode;
+    uint64_t version;
+  };
+  static constexpr size_t kMaxForgottenModeCount = 4096;
+
   bool has_faulty_majority(const std::string& model_id) const;
   bool can_exclude_bad_links() const;
   void detect_outage(Duration pause);
@@ -150,6 +158,7 @@ class Membership {
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
   void merge_compute_node(const pb::Member& member, bool is_rumor);
+  pb::Member restore_forgotten_mode(pb::Member member) const;
   void forget_compute_node(const std::string& name);
   void forget_other_compute_nodes();
   void discard_stale_compute_nodes();
@@ -169,6 +178,8 @@ class Membership {
   Instant last_change_time_ = kDistantPast;
   uint64_t roster_view_version_ = 1;
   uint64_t forgotten_node_count_ = 0;
+  // Of the forgotten compute nodes whose modes an operator has changed. Oldest first.
+  std::deque<ForgottenMode> forgotten_modes_;
   // Caches get_compute_nodes, with the view version.
   mutable std::pair<uint64_t, std::vector<ComputeNode>> compute_nodes_;
   std::optional<Instant> isolated_since_;

@@ -63,6 +63,26 @@ TEST(MembershipTest, NodeRefutesASuspicionAndRetiresItsEarlierDisk) {
   EXPECT_TRUE(membership.is_retired(make_reference(earlier)));
 }
 
+TEST(MembershipTest, ForgottenComputeNodeReturnsWithTheModeThatItHasMissed) {
+  for (const pb::NodeMode mode : {pb::NODE_MODE_DRAINING, pb::NODE_MODE_REMOVED}) {
+    TestCluster test(3, 3);
+    Membership& membership = test.context.membership;
+    test.add_node(3, "domain3", pb::NODE_ROLE_COMPUTE);
+    pb::Member member = *membership.find("node3");
+    test.kill_node("node3");
+    membership.set_mode("node3", mode);
+    for (int count = 0; count <= kComputeNodeExpiry.count; ++count) test.advance_time({1});
+    ASSERT_EQ(membership.find("node3"), nullptr);
+    membership.merge(member, /*is_rumor=*/false);
+    EXPECT_EQ(membership.find("node3")->mode(), mode);
+
+    member.mutable_process()->set_disk_id(99);
+    member.mutable_process()->set_incarnation(member.process().incarnation() + 1);
+    membership.merge(member, /*is_rumor=*/false);
+    EXPECT_EQ(membership.find("node3")->mode(), pb::NODE_MODE_ACTIVE);
+  }
+}
+
 TEST(MembershipTest, NodeWithARetiredDiskStops) {
   TestCluster test(3, 3);
   pb::Member self = test.context.membership.get_self();

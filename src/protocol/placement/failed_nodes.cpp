@@ -24,6 +24,17 @@ bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* de
                             &pb::ModelFault::model_id) > 0;
 }
 
+// The kernel's SIGKILL, as the node or a shell reports it, or a runtime's failed allocation. A
+// false match only delays the run's failure.
+bool may_be_out_of_memory(std::string_view message) {
+  constexpr std::string_view kPatterns[] = {
+      "signal 9 ", "code 137",        "out of memory", "MemoryError",
+      "bad_alloc", "allocate memory", "memory limit",  "nsufficient virtual memory"};
+  return std::ranges::any_of(kPatterns, [&](std::string_view pattern) {
+    return message.find(pattern) != std::string_view::npos;
+  });
+}
+
 bool has_live_majority_of(const Membership& membership, const Members& members) {
   const auto is_alive = [&](const pb::Member* member) { return membership.is_alive(*member); };
   return 2 * std::ranges::count_if(members, is_alive) > std::ssize(members);
@@ -97,10 +108,12 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
 std::optional<std::vector<std::string>> confirm_own_failure(const Runtime& runtime,
                                                             const Membership& membership,
                                                             const pb::Problem& problem,
-                                                            pb::DeclinedSlice& decline) {
+                                                            pb::DeclinedSlice& decline,
+                                                            std::string_view message) {
   auto failed_names = confirm_slice_failure(membership, membership.get_self(), decline.run_id(),
                                             problem, decline.slice_index());
-  if (!failed_names || failed_names->size() > 1 ||
+  const size_t conclusive_count = may_be_out_of_memory(message) ? kMaxFailedNodeCount : 2;
+  if (!failed_names || failed_names->size() >= conclusive_count ||
       !(runtime.is_compute_node() || expects_compute_nodes(membership))) {
     decline.clear_sole_failure_at_ms();
     return failed_names;

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/core/runtime.h"
@@ -11,7 +12,8 @@
 
 namespace parareal {
 
-// How long the failures of a single node leave a run stalled while compute nodes may join.
+// How long the failures of a single node, or of a few that ran out of memory, leave a run stalled
+// while compute nodes may join.
 inline constexpr Intervals kSoleFailureTimeout{600};
 
 // A storage node without slots declares that compute nodes will join, whose properties are unknown.
@@ -26,10 +28,12 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
                                                               int slice_index);
 
 // As confirm_slice_failure for this node, but subject to kSoleFailureTimeout. It updates
-// `decline.sole_failure_at_ms`, which the caller must publish if the result is absent.
+// `decline.sole_failure_at_ms`, which the caller must publish if the result is absent. `message`
+// describes this node's latest failure.
 std::optional<std::vector<std::string>> confirm_own_failure(const Runtime& runtime,
                                                             const Membership& membership,
                                                             const pb::Problem& problem,
-                                                            pb::DeclinedSlice& decline);
+                                                            pb::DeclinedSlice& decline,
+                                                            std::string_view message = {});
 
 }  // namespace parareal

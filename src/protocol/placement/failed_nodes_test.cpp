@@ -20,8 +20,8 @@ class SoleSolverTest : public testing::Test {
     }
   }
 
-  bool is_failure_confirmed() {
-    return confirm_own_failure(test.context.runtime, test.context.membership, {}, decline)
+  bool is_failure_confirmed(std::string_view message = "the model died of signal 6 (Aborted)") {
+    return confirm_own_failure(test.context.runtime, test.context.membership, {}, decline, message)
         .has_value();
   }
 
@@ -36,6 +36,20 @@ TEST_F(SoleSolverTest, FailureAwaitsTheTimeoutIfComputeNodesMayJoin) {
   EXPECT_FALSE(is_failure_confirmed());
   test.advance_time({2});
   EXPECT_TRUE(is_failure_confirmed());
+}
+
+TEST_F(SoleSolverTest, SecondNodeConfirmsACrashAtOnceAndALackOfMemoryAfterTheTimeout) {
+  constexpr std::string_view kKillMessage = "the model died of signal 9 (Killed)";
+  make_others_unequipped(/*slot_count=*/0);
+  test.add_node(3, "domain3", pb::NODE_ROLE_COMPUTE);
+  pb::Member member = *test.context.membership.find("node3");
+  member.mutable_process()->set_incarnation(member.process().incarnation() + 1);
+  member.mutable_process()->add_declined_slices()->set_has_worker_died(true);
+  test.context.membership.merge(member, /*is_rumor=*/false);
+  EXPECT_TRUE(is_failure_confirmed());
+  EXPECT_FALSE(is_failure_confirmed(kKillMessage));
+  for (int count = 0; count <= kSoleFailureTimeout.count; ++count) test.advance_time({1});
+  EXPECT_TRUE(is_failure_confirmed(kKillMessage));
 }
 
 TEST_F(SoleSolverTest, FailureNeedsAMajorityOfTheStorageNodes) {

@@ -150,11 +150,15 @@ bool has_cpu_class(const pb::Member& member, const pb::Problem& problem) {
   return problem.cpu_class().empty() || member.process().cpu_class() == problem.cpu_class();
 }
 
-bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
+bool has_slots_and_memory(const pb::Member& member, const pb::Problem& problem) {
   const int64_t memory_bytes = member.process().memory_bytes();
-  return has_model(member, get_model_id(problem)) && has_cpu_class(member, problem) &&
-         member.process().solve_slot_count() >= std::max(problem.slots_per_solve(), 1) &&
+  return member.process().solve_slot_count() >= std::max(problem.slots_per_solve(), 1) &&
          (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
+}
+
+bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
+  return has_model(member, get_model_id(problem)) && has_cpu_class(member, problem) &&
+         has_slots_and_memory(member, problem);
 }
 
 bool has_resources(const pb::Member& member, const pb::Problem& problem) {

@@ -26,6 +26,7 @@ int64_t get_required_memory_bytes(const pb::Problem& problem);
 int count_solve_slots(const pb::Problem& problem, int node_slot_count, int64_t node_memory_bytes);
 // True for every node if the problem names no class.
 bool has_cpu_class(const pb::Member& member, const pb::Problem& problem);
+bool has_slots_and_memory(const pb::Member& member, const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model, and enough slots and memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // Whether the member is equipped, and currently has the disk space for the problem's states.

@@ -10,6 +10,7 @@
 #include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
+#include "protocol/placement/state_space.h"
 #include "protocol/queue/index_entry.h"
 
 namespace parareal {
@@ -215,6 +216,10 @@ StartPool RunQueue::compute_pool(const std::string& requirements) const {
   const Membership& membership = context_.membership;
   pb::Problem problem;
   if (requirements.empty() || !problem.ParseFromString(requirements)) return kWholeCluster;
+  const auto get_free_bytes = [](const pb::Member& member) {
+    return member.process().initial_free_disk_bytes();
+  };
+  if (!has_copy_space(membership.get_roster(), problem, get_free_bytes)) return kBlockedPool;
   StartPool pool;
   bool excludes_slots = false;
   for (const pb::Member* member : membership.get_nodes()) {

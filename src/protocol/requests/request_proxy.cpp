@@ -114,6 +114,7 @@ std::vector<Digest> list_request_blobs(const BlobTable& blobs, const pb::ClientR
 bool needs_storage_node(const pb::ClientRequest& request) {
   switch (request.request_case()) {
     case pb::ClientRequest::kGetCluster:
+      return request.get_cluster().includes_queued_runs();
     case pb::ClientRequest::kFetchBlob:
     case pb::ClientRequest::kReadLog:
     case pb::ClientRequest::kRenewUploads:

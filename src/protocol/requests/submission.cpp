@@ -64,6 +64,19 @@ Result<void> check_state_space(const Membership& membership, const pb::Problem& 
                     kRequiredStateCount, problem.state_size_bytes(), largest_bytes);
 }
 
+Result<void> check_copy_space(const Membership& membership, const LoadTable& loads,
+                              const pb::Problem& problem) {
+  const auto get_free_bytes = [&](const pb::Member& member) {
+    return loads.get_sample(member).free_disk_bytes();
+  };
+  if (has_copy_space(membership.get_roster(), problem, get_free_bytes)) return {};
+  return make_error(
+      ErrorCode::kResourceExhausted,
+      "a state with state_size_bytes={} does not fit in two failure domains, but each "
+      "result is saved twice; delete runs or add nodes",
+      problem.state_size_bytes());
+}
+
 Result<void> check_cpu_class(const Membership& membership, const pb::Problem& problem) {
   std::set<std::string> cpu_classes;
   for (const pb::Member* member : membership.get_nodes()) {
@@ -96,6 +109,7 @@ int64_t count_new_part_bytes(const BlobTable& blobs, const pb::Job& job) {
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
+  RETURN_IF_ERROR(check_copy_space(context.membership, loads, job.problem()));
   const bool may_await_slots = expects_compute_nodes(context.membership);
   RETURN_IF_ERROR(check_job_fits(context.membership, job));
   RETURN_IF_ERROR(check_uploads(blobs, job));

@@ -131,21 +131,26 @@ bool Run::should_bypass(const std::string& name) const {
          solve_us < context_.runtime.get_duration(kMaxBypassSolveTime).count();
 }
 
-bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
+std::vector<std::string> Run::get_source_names() const {
+  std::vector<std::string> names = get_holder_names();
+  if (context_.membership.is_alive(source_name_)) names.insert(names.begin(), source_name_);
+  return names;
+}
+
+bool Run::fetch_definition(const std::string& source_name, DeferredCall& call) {
   if (!source_name.empty()) source_name_ = source_name;
-  const auto get_source_names = [&] {
-    std::vector<std::string> names = get_holder_names();
-    if (context_.membership.is_alive(source_name_)) names.insert(names.begin(), source_name_);
-    return names;
-  };
-  if (!definition_) {
-    definition_waiters_.push_back(call.make_requester());
-    const std::vector<std::string> names = get_source_names();
-    if (!names.empty() && context_.runtime.has_elapsed(queried_at_, kTickPeriod)) {
-      query(names[failed_call_count_ % names.size()]);
-    }
-    return false;
+  if (definition_) return true;
+  definition_waiters_.push_back(call.make_requester());
+  const std::vector<std::string> names = get_source_names();
+  if (!names.empty() && context_.runtime.has_elapsed(queried_at_, kTickPeriod)) {
+    query(names[failed_call_count_ % names.size()]);
   }
+  return false;
+}
+
+bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
+  if (!fetch_definition(source_name, call)) return false;
+  record_input_use();
   bool has_inputs = std::ranges::none_of(list_awaited_parts(), [&](const auto& wait) {
     return context_.runtime.has_elapsed(wait.awaited_at, kInputWaitTimeout);
   });
@@ -182,6 +187,15 @@ std::vector<JobBlob> Run::list_needed_blobs() const {
     return entry.is_prefetched || needed_bundle_digests_.contains(entry.blob.digest());
   });
   return entries;
+}
+
+int64_t Run::count_missing_input_bytes() const {
+  int64_t size_bytes = 0;
+  for (const JobBlob& entry : job_blobs_) {
+    if (entry.is_prefetched && !blobs_.contains(entry.blob.digest()))
+      size_bytes += entry.blob.size_bytes();
+  }
+  return size_bytes;
 }
 
 bool Run::lacks_space_for_blob(const pb::Blob& blob) const {
@@ -415,6 +429,12 @@ std::vector<std::string> RunDirectory::locate_part_copies(const Digest& problem_
 }
 
 void RunDirectory::maintain() {
+  const int64_t free_bytes = context_.runtime.get_environment().get_free_disk_bytes();
+  const bool is_space_short = std::ranges::any_of(runs_, [&](const auto& entry) {
+    const Run& run = *entry.second;
+    return run.definition_ && free_bytes < run.count_missing_input_bytes() +
+                                               kAmpleStateCount * run.get_state_size_bytes();
+  });
   std::set<Digest> problem_digests;
   std::erase_if(runs_, [&](const auto& entry) {
     Run& run = *entry.second;
@@ -427,8 +447,11 @@ void RunDirectory::maintain() {
     }
     context_.catalog.retain(run.run_id_);
     if (run.definition_) {
+      // The inputs of the runs that wait must not keep the space from those that could advance.
+      const bool keeps_inputs =
+          !is_space_short || !context_.runtime.has_elapsed(run.inputs_used_at_, kCallTimeout);
       for (const JobBlob& job_blob : run.job_blobs_) {
-        if (!job_blob.is_part) blobs_.touch(job_blob.blob.digest());
+        if (keeps_inputs && !job_blob.is_part) blobs_.touch(job_blob.blob.digest());
       }
       run.report_unavailable_blob(unused_call_);
       problem_digests.insert(run.problem_digest_);

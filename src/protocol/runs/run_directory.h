@@ -12,6 +12,7 @@
 #include "protocol/blobs/job_blobs.h"
 #include "protocol/blobs/part_fetcher.h"
 #include "protocol/core/precedence.h"
+#include "protocol/runs/space_backoff.h"
 
 namespace parareal {
 
@@ -61,6 +62,7 @@ class Run {
   // Whether this node has left the run for lack of disk space since the latest slice was saved.
   bool has_lacked_space() const { return space_shortage_saved_count_ == progress_.saved_count(); }
   void record_space_shortage() { space_shortage_saved_count_ = progress_.saved_count(); }
+  SpaceBackoff& get_space_backoff() { return space_backoff_; }
   // `task` did `work` fine steps in `slot_time`, summed over its slots.
   void record_task_time(const pb::Task& task, double work, Duration slot_time, bool is_split);
   // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
@@ -72,6 +74,12 @@ class Run {
   // are here, and its bundle is unpacked. `source_name`, if not empty, is a node that probably has
   // them. A part of an input counts only once a worker has waited for it in vain.
   bool fetch_job(const std::string& source_name, DeferredCall& call);
+  // As fetch_job, but without the inputs.
+  bool fetch_definition(const std::string& source_name, DeferredCall& call);
+  // The size of those that fetch_job has yet to store here, without the bundle.
+  int64_t count_missing_input_bytes() const;
+  // While disk space is short, the inputs stay only if this or fetch_job is called regularly.
+  void record_input_use() { inputs_used_at_ = context_.runtime.get_time(); }
   // Whether `blob` is missing here, has no transfer in progress, and exceeds the free disk space.
   bool lacks_space_for_blob(const pb::Blob& blob) const;
   // The same for any input that fetch_job requires. Needs has_definition.
@@ -126,6 +134,7 @@ class Run {
   bool has_job_blob(const Digest& digest) const;
   // Tells the live holders of a needed blob that no node can supply.
   void report_unavailable_blob(DeferredCall& call);
+  std::vector<std::string> get_source_names() const;
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
@@ -155,6 +164,8 @@ class Run {
   bool is_duplicate_ = false;
   int64_t seen_state_size_bytes_ = 0;
   int space_shortage_saved_count_ = -1;
+  SpaceBackoff space_backoff_;
+  Instant inputs_used_at_ = kDistantPast;
   bool has_confirmed_progress_ = false;
   Instant confirmation_requested_at_ = kDistantPast;
   Instant queried_at_ = kDistantPast;

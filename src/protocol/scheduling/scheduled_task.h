@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "protocol/core/gang_environment.h"
 #include "protocol/core/task_properties.h"
@@ -31,6 +32,7 @@ struct ScheduledTask {
   pb::Task task;
   // Unless it is 0, this is a gang member, which has no `task` and runs until it is cancelled.
   GangMemberId member_id = 0;
+  int gang_end_index = 0;  // Of a member's pb::GangRole. It tells the gangs of one run apart.
   // Called once, unless the task is cancelled.
   std::function<void(const TaskOutcome& outcome)> handler;
   bool is_stealable = true;
@@ -76,6 +78,7 @@ struct ScheduledTask {
 
   bool is_unclaimed() const { return claim_expiry_time.has_value(); }
   bool is_member() const { return member_id != 0; }
+  std::pair<const Run*, int> get_gang() const { return {run.get(), gang_end_index}; }
   // Whether the run's next saved slice, or an earlier one, needs the task.
   bool is_frontier() const {
     return !is_member() && task.slice_index() <= run->get_progress().saved_count();

@@ -28,6 +28,10 @@ constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 // time.
 constexpr Intervals kRepairPromotionDelay{30};
 constexpr double kRepairTimeShare = 0.125;
+// A stopped member's model may compute for another second before it is killed.
+constexpr Duration kMemberStopTime = std::chrono::milliseconds(1100);
+// Longer than the time between two polls of repeats_local_failures.
+constexpr Duration kRecentSuccessTime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -59,8 +63,11 @@ void Scheduler::cancel(TaskId task_id) {
   const ScheduledTask& task = entry.mapped();
   if (!task.has_started()) return;
   Environment& environment = context_.runtime.get_environment();
-  if (task.is_member()) return environment.get_gang_environment()->stop_member(task.member_id);
-  environment.cancel_task(task_id);
+  if (!task.is_member()) return environment.cancel_task(task_id);
+  if (!list_started_gangs().contains(task.get_gang()))
+    stopping_memory_bytes_.emplace(context_.runtime.get_time() + kMemberStopTime,
+                                   get_memory_bytes(task));
+  environment.get_gang_environment()->stop_member(task.member_id);
 }
 
 void Scheduler::finish(TaskId task_id, const TaskOutcome& outcome) {
@@ -159,6 +166,16 @@ bool Scheduler::is_testing_node(const Run* run) const {
   });
 }
 
+bool Scheduler::repeats_local_failures() const {
+  const Instant now = context_.runtime.get_time();
+  return local_failures_.has_repeated_failure() && now - succeeded_at_ > kRecentSuccessTime &&
+         std::ranges::all_of(tasks_, [&](const auto& entry) {
+           const ScheduledTask& task = entry.second;
+           return !task.has_started() || local_failures_.is_expected_to_fail(
+                                             task.run->get_id(), task.get_active_time(now));
+         });
+}
+
 int Scheduler::get_unreserved_slot_count() const {
   return context_.runtime.get_config().solve_slot_count -
          std::ranges::count_if(tasks_, [](const auto& entry) { return entry.second.is_member(); });
@@ -221,7 +238,7 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
     total_time += std::chrono::abs(get_solve_time_ratio() * other.estimate_time() -
                                    other.get_active_time(context_.runtime.get_time()));
   }
-  if (blocked_slot_count + task.get_slot_count() <= slot_count) return Duration(0);
+  if (blocked_slot_count + task.get_slot_count() <= slot_count) return estimate_memory_delay(task);
   // The first of n slots becomes free after about 1 / n of their mean remaining time.
   total_time /= slot_count * slot_count;
   return total_time < kUnboundedDelay ? std::chrono::duration_cast<Duration>(total_time)
@@ -230,8 +247,8 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
 
 void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_better_solve) {
   const int slot_count = context_.runtime.get_config().solve_slot_count;
-  SlotActions actions =
-      choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count, get_free_memory_bytes());
+  SlotActions actions = choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count,
+                                       get_free_memory_bytes(list_started_gangs()));
   if (!actions.started_ids.empty() && actions.suspended_ids.empty() &&
       actions.free_slot_count == 0) {
     const ScheduledTask& last = tasks_.at(actions.started_ids.back());
@@ -240,24 +257,70 @@ void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_be
     }
   }
   apply_actions(actions);
-  // Arithmetic runs beside the solves, in as many workers again.
+  // Arithmetic runs beside the solves, in as many workers again. A gang may be waiting for it.
   apply_actions(
-      choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count, get_free_memory_bytes()));
+      choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count, get_free_memory_bytes({})));
 }
 
 // A task that exceeds the node's memory runs alone, and its failure moves it.
 int64_t Scheduler::get_memory_bytes(const ScheduledTask& task) const {
-  if (task.is_member()) return 0;  // It holds a tile, and its gang cannot wait.
   return std::min(get_required_memory_bytes(task.job->problem()),
                   context_.runtime.get_config().memory_bytes);
 }
 
-int64_t Scheduler::get_free_memory_bytes() const {
-  int64_t free_bytes = context_.runtime.get_config().memory_bytes;
+Scheduler::GangMemory Scheduler::list_started_gangs() const {
+  GangMemory gangs;
   for (const auto& [task_id, task] : tasks_) {
-    if (task.has_started()) free_bytes -= get_memory_bytes(task);
+    if (task.is_member() && task.has_started())
+      gangs.emplace(task.get_gang(), get_memory_bytes(task));
   }
-  return free_bytes;
+  return gangs;
+}
+
+int64_t Scheduler::get_additional_memory_bytes(const ScheduledTask& task,
+                                               const GangMemory& gangs) const {
+  const bool has_memory = task.is_member() ? gangs.contains(task.get_gang()) : task.has_started();
+  return has_memory ? 0 : get_memory_bytes(task);
+}
+
+int64_t Scheduler::get_free_memory_bytes(const GangMemory& gangs) const {
+  int64_t free_bytes = context_.runtime.get_config().memory_bytes - reserved_memory_bytes_;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.has_started() && !task.is_member()) free_bytes -= get_memory_bytes(task);
+  }
+  for (const auto& [gang, size_bytes] : gangs) free_bytes -= size_bytes;
+  for (const auto& [free_time, size_bytes] : stopping_memory_bytes_) free_bytes -= size_bytes;
+  return std::max<int64_t>(free_bytes, 0);
+}
+
+int64_t Scheduler::count_missing_memory_bytes(const ScheduledTask& task) const {
+  const GangMemory gangs = list_started_gangs();
+  int64_t size_bytes = get_additional_memory_bytes(task, gangs);
+  if (size_bytes == 0 || (!task.is_member() && is_arithmetic(task.task))) return 0;
+  for (const auto& [gang, gang_bytes] : gangs) size_bytes += gang_bytes;
+  return std::max<int64_t>(size_bytes - context_.runtime.get_config().memory_bytes, 0);
+}
+
+// A lower bound, and positive if the task lacks memory.
+Duration Scheduler::estimate_memory_delay(const ScheduledTask& task) const {
+  const GangMemory gangs = list_started_gangs();
+  if (get_additional_memory_bytes(task, gangs) <= get_free_memory_bytes(gangs)) return Duration(0);
+  if (count_missing_memory_bytes(task) > 0) return kUnboundedDelay;
+  std::optional<Duration> delay;
+  for (const auto& [task_id, other] : tasks_) {
+    if (other.is_member() || other.state != State::kRunning) continue;
+    const Duration time =
+        std::chrono::abs(limit_estimate(get_solve_time_ratio() * other.estimate_time().count()) -
+                         other.get_active_time(context_.runtime.get_time()));
+    delay = std::min(delay.value_or(time), time);
+  }
+  return std::max(delay.value_or(Duration(0)), Duration(1));
+}
+
+bool Scheduler::reserve_memory(int64_t size_bytes) {
+  if (size_bytes > get_free_memory_bytes(list_started_gangs())) return false;
+  reserved_memory_bytes_ += size_bytes;
+  return true;
 }
 
 void Scheduler::apply_actions(const SlotActions& actions) {
@@ -269,6 +332,10 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   for (const pb::Blob& output : result.outputs()) blobs_.handle_added(output.digest());
   const auto task = tasks_.find(task_id);
   if (task == tasks_.end()) return;
+  if (!task->second.is_self_test) {
+    local_failures_.record_success(task->second.run->get_id());
+    succeeded_at_ = context_.runtime.get_time();
+  }
   if (!result.outputs().empty())
     task->second.run->record_state_size(result.outputs(0).size_bytes());
   if (result.failure().empty()) record_solve_time(task->second, result.work());
@@ -295,6 +362,10 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
     context_.health.record_worker_death(run.get_id(), get_model_id(run.get_problem()),
                                         has_succeeded, message);
   }
+  if (failure == TaskFailure::kLocal && !task->second.run->awaits_part()) {
+    local_failures_.record_failure(task->second.run->get_id(),
+                                   task->second.get_active_time(context_.runtime.get_time()));
+  }
   task->second.state = State::kQueued;
   finish(task_id, {.result = {}, .thief_name = {}, .failure = failure, .message = message});
 }
@@ -304,6 +375,7 @@ void Scheduler::handle_tick(Duration pause) {
   std::vector<TaskId> ended_probe_ids;
   for (auto& [task_id, task] : tasks_) {
     for (const pb::Blob& input : task.task.inputs()) blobs_.touch(input.digest());
+    task.run->record_input_use();
     task.resumed_at = std::min(task.resumed_at + pause, now);
     const Duration active_time = task.get_active_time(now);
     // It may also be merely long, so it gets half the time while others wait.
@@ -322,6 +394,9 @@ void Scheduler::handle_tick(Duration pause) {
                     task.task.slice_index(), 1e-6 * active_time.count()));
   }
   for (const TaskId task_id : ended_probe_ids) cancel(task_id);
+  local_failures_.erase_ended_runs(context_.catalog);
+  stopping_memory_bytes_.erase(stopping_memory_bytes_.begin(),
+                               stopping_memory_bytes_.upper_bound(now));
   maintain_unclaimed_solves();
   promote_repair();
   schedule_call_.request();
@@ -374,6 +449,7 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
     if (is_arithmetic(task.task) == of_arithmetic && may_be_hung(task))
       ++stalled_counts[{task.run.get(), task.is_chain()}];
   }
+  const GangMemory gangs = list_started_gangs();
   std::vector<TaskSnapshot> snapshot;
   for (const auto& [task_id, task] : tasks_) {
     if (is_arithmetic(task.task) != of_arithmetic) continue;
@@ -383,8 +459,7 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
                                    context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;
     snapshot.push_back({task_id, get_key(task), std::max(task.get_slot_count(), 1),
-                        task.state == State::kRunning,
-                        task.has_started() ? 0 : get_memory_bytes(task)});
+                        task.state == State::kRunning, get_additional_memory_bytes(task, gangs)});
   }
   return snapshot;
 }
@@ -405,6 +480,8 @@ void Scheduler::occupy_slots(TaskId task_id) {
     return environment.resume_task(task_id);
   task.started_at = task.resumed_at;
   if (task.is_member()) {
+    // The gang's other members need no further memory.
+    schedule_call_.request();
     return environment.get_gang_environment()->start_member(task.member_id, task.run->get_id(),
                                                             task.job);
   }

@@ -5,8 +5,10 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "protocol/scheduling/fair_share.h"
+#include "protocol/scheduling/local_failures.h"
 #include "protocol/scheduling/scheduled_task.h"
 #include "protocol/slots/slot_ledger.h"
 
@@ -53,8 +55,19 @@ class Scheduler {
   // Whether an overtaken task, or a self-test with `run`, has yet to show that this node works.
   bool is_testing_node(const Run* run = nullptr) const;
   bool may_have_hung_task(const Run& run) const;
+  // Whether all of this node's recent and current tasks repeat failures that are its own fault.
+  bool repeats_local_failures() const;
   // The slots that no gang member holds or waits for.
   int get_unreserved_slot_count() const;
+  // That of one solve. The members of a gang on this node need it once, since their tiles may be
+  // the whole domain.
+  int64_t get_memory_bytes(const ScheduledTask& task) const;
+  // The memory that the unstarted `task` lacks even once all plain tasks have ended.
+  int64_t count_missing_memory_bytes(const ScheduledTask& task) const;
+  // For a launch of a model that is no task. Returns false, and reserves nothing, unless it fits.
+  bool reserve_memory(int64_t size_bytes);
+  // Tasks get the memory at the next tick.
+  void release_memory(int64_t size_bytes) { reserved_memory_bytes_ -= size_bytes; }
   // This node's time for a fine solve, relative to the fastest node's.
   double get_solve_time_ratio() const { return std::max(solve_time_ratio_, 1.0); }
   // The same, but 0 before the first fine solve.
@@ -86,9 +99,14 @@ class Scheduler {
   void promote_repair();
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
-  int64_t get_memory_bytes(const ScheduledTask& task) const;
-  // A suspended task keeps its memory.
-  int64_t get_free_memory_bytes() const;
+  // The memory of each gang that has a started member.
+  using GangMemory = std::map<std::pair<const Run*, int>, int64_t>;
+  GangMemory list_started_gangs() const;
+  // 0 for a task that has started, or whose gang has.
+  int64_t get_additional_memory_bytes(const ScheduledTask& task, const GangMemory& gangs) const;
+  // Without `gangs` too. A suspended task keeps its memory.
+  int64_t get_free_memory_bytes(const GangMemory& gangs) const;
+  Duration estimate_memory_delay(const ScheduledTask& task) const;
   void apply_actions(const SlotActions& actions);
   void vacate_slots(TaskId task_id);
   void occupy_slots(TaskId task_id);
@@ -101,7 +119,12 @@ class Scheduler {
   std::map<TaskId, ScheduledTask> tasks_;
   TaskId last_task_id_ = 0;
   FairShare shares_;
+  LocalFailures local_failures_;
+  Instant succeeded_at_ = kDistantPast;  // Of the latest task other than a self-test.
   double solve_time_ratio_ = 0;
+  int64_t reserved_memory_bytes_ = 0;
+  // The memory of the gangs whose last members were stopped, by the time at which it is free.
+  std::multimap<Instant, int64_t> stopping_memory_bytes_;
   Instant next_repair_promotion_time_ = kDistantPast;
 };
 

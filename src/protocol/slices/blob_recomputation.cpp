@@ -82,7 +82,7 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   std::erase_if(names, [&](const std::string& name) {
     const pb::Member& member = *membership.find(name);
     return full_names_.contains(name) || !has_cpu_class(member, problem) ||
-           member.process().solve_slot_count() < std::max(problem.slots_per_solve(), 1) ||
+           !has_slots_and_memory(member, problem) ||
            (needs_runtime && !runs_fine_solver(member, problem));
   });
   std::ranges::stable_partition(names, [&](const std::string& name) {

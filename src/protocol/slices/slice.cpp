@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/placement/state_space.h"
 #include "protocol/slices/checkpoint.h"
 #include "protocol/slices/repeated_sample.h"
@@ -156,8 +157,10 @@ pb::SliceActivity Slice::get_activity() const {
 
 void Slice::advance() {
   if (!context_.is_ready || is_obsolete()) return;
-  const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
-  if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
+  if (!run_->fetch_definition(job_source_name_, advance_call_) ||
+      slice_index_ >= run_->get_problem().slice_count()) {
+    return;
+  }
   if (is_progress_unknown()) return run_->confirm_progress(advance_call_);
   const std::string& owner_name = run_->get_owner_name(slice_index_);
   const bool is_owner = owner_name == context_.runtime.get_name();
@@ -172,7 +175,11 @@ void Slice::advance() {
                             lookup_.is_conclusive(slice_index_) && !lookup_.has_slice(slice_index_);
   if (!computation_) {
     // This node's slice machine would misread a log or message of another version.
-    if (!has_model(context_.membership.get_self(), get_model_id(run_->get_problem()))) return;
+    if (!has_model(context_.membership.get_self(), get_model_id(run_->get_problem()))) {
+      // The record may have got the model since.
+      if (awaits_model(context_.membership, run_->get_problem())) run_->poll_progress(kRetryPeriod);
+      return;
+    }
     if (is_saved() && should_await_placed_node()) return;
     computation_.emplace(services_, run_, log_, predecessor_link_, advance_call_);
   }
@@ -180,7 +187,7 @@ void Slice::advance() {
     computation_->add_source(name);
   }
 
-  if (is_excluded_for_space()) run_->record_space_shortage();
+  track_disk_space(is_owner);
   // A slice without an owner waits here, unless its blobs may be why this node cannot own it.
   if (is_owner || (owner_name.empty() && !is_excluded_for_space()) || computation_->has_tasks()) {
     owned_at_ = context_.runtime.get_time();
@@ -204,8 +211,11 @@ void Slice::advance() {
   // An undemanded saved slice neither computes nor has its predecessors replayed.
   const bool is_needed = !is_saved() || is_demanded();
   if (is_owner && is_needed) predecessor_link_.restore_inputs();
-  const bool must_wait = is_beyond_backlog() || must_wait_for_space() ||
-                         !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
+  const bool lacks_space = must_wait_for_space();
+  const bool fetches_inputs = !lacks_space && (is_owner || is_saved() || !is_excluded_for_space());
+  const bool has_job = fetches_inputs && run_->fetch_job(job_source_name_, advance_call_);
+  const bool must_wait =
+      is_beyond_backlog() || lacks_space || !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
   computation_->begin_pass(is_owner && has_job && is_needed && !must_wait, is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();
@@ -226,10 +236,7 @@ void Slice::advance() {
   }
   serve_blob_requests();
   computation_->end_pass();
-  space_claim_.set_states(computation_->is_fetching() ? kSolveStateCount
-                          : computation_->has_tasks() ? 1
-                                                      : 0,
-                          run_->get_state_size_bytes());
+  claim_disk_space(is_owner && !lacks_space, has_job);
 
   // The model is set up while the next input is computed or in transit.
   if (is_owner && has_job && !output.certificate && std::exchange(must_prepare_model_, false)) {
@@ -309,18 +316,59 @@ bool Slice::is_excluded_for_space() const {
   return !has_state_space(context_.membership.get_self(), run_->get_problem());
 }
 
+void Slice::track_disk_space(bool is_owner) {
+  if (is_excluded_for_space()) run_->record_space_shortage();
+  if (is_saved() || slice_index_ != run_->get_progress().saved_count()) return;
+  const Runtime& runtime = context_.runtime;
+  SpaceBackoff& backoff = run_->get_space_backoff();
+  if (!is_excluded_for_space()) {
+    if (is_owner && !is_backing_off())
+      backoff.record_attempt(runtime, slice_index_,
+                             runtime.get_environment().get_free_disk_bytes());
+  } else if (log_.count_blob_bytes() > kRequiredStateCount * run_->get_state_size_bytes()) {
+    // A smaller slice fits wherever its run is admitted, so something else has filled the disk.
+    backoff.record_exhaustion(runtime, slice_index_);
+  }
+}
+
+// A frontier keeps its claim between its tasks, or the runs would each begin one and none finish.
+// It waits for no unsaved slice, so the claims of several nodes cannot deadlock.
+void Slice::claim_disk_space(bool may_work, bool has_job) {
+  const int64_t size_bytes = run_->get_state_size_bytes();
+  int64_t input_bytes = may_work && !is_saved() ? run_->count_missing_input_bytes() : 0;
+  if (input_bytes > context_.runtime.get_environment().get_free_disk_bytes()) input_bytes = 0;
+  has_frontier_claim_ = may_work && !is_saved() && !computation_->get_output().certificate &&
+                        slice_index_ == run_->get_progress().saved_count() &&
+                        (has_job || input_bytes > 0);
+  const int64_t state_count = has_frontier_claim_ || computation_->is_fetching()
+                                  ? kSolveStateCount
+                                  : int64_t{computation_->has_tasks()};
+  const int64_t input_count = size_bytes > 0 ? (input_bytes + size_bytes - 1) / size_bytes : 0;
+  space_claim_.set_states(state_count + input_count, size_bytes);
+}
+
+bool Slice::is_backing_off() const {
+  const Runtime& runtime = context_.runtime;
+  return !is_saved() && run_->get_space_backoff().must_wait(
+                            runtime, slice_index_, runtime.get_environment().get_free_disk_bytes(),
+                            run_->get_state_size_bytes());
+}
+
 bool Slice::must_wait_for_space() const {
+  if (is_backing_off()) return true;
   // A transfer in progress has claimed the space for the task that awaits it.
   if (is_saved() || computation_->is_fetching()) return false;
   const int64_t free_bytes = context_.runtime.get_environment().get_free_disk_bytes();
   const int64_t size_bytes = run_->get_state_size_bytes();
   const int64_t claimed_bytes = space_claim_.count_other_bytes(size_bytes);
+  const int64_t spare_bytes = free_bytes - claimed_bytes - run_->count_missing_input_bytes();
   if (slice_index_ > run_->get_progress().saved_count()) {
     // The frontier of an iterating run may need the whole disk for its checkpoint.
-    return run_->has_lacked_space() ||
-           free_bytes - claimed_bytes < (kSolveStateCount + kRequiredStateCount) * size_bytes;
+    return run_->has_lacked_space() || spare_bytes < kAmpleStateCount * size_bytes;
   }
-  if (claimed_bytes > 0) return free_bytes - claimed_bytes < kSolveStateCount * size_bytes;
+  // With less space after its solve, this node would leave the runs of the other claims.
+  if (claimed_bytes > 0 && !has_frontier_claim_)
+    return spare_bytes < kRequiredStateCount * size_bytes;
   // The frontier waits for nothing but this node's exclusion from the run.
   return free_bytes < kSolveStateCount * run_->get_problem().state_size_bytes();
 }
@@ -347,8 +395,15 @@ void Slice::detect_stall() {
       !(is_blocking || computation_->has_tasks()) ||
       run_->get_owner_name(slice_index_) != context_.runtime.get_name()) {
     supervisor_.record_progress();
+  } else if (is_backing_off()) {
+    supervisor_.report_space_backoff();
   } else {
-    supervisor_.check_stall(phase, is_blocking);
+    const bool awaits_other_claims =
+        space_claim_.count_other_bytes(run_->get_state_size_bytes()) > 0 && !has_frontier_claim_ &&
+        !computation_->has_tasks() && !computation_->get_output().certificate &&
+        must_wait_for_space();
+    supervisor_.check_stall(awaits_other_claims ? pb::SliceActivity::PHASE_QUEUED : phase,
+                            is_blocking);
   }
 }
 
@@ -378,6 +433,7 @@ void Slice::serve_blob_requests() {
 }
 
 void Slice::retain_blobs() {
+  if (is_backing_off()) return;
   BlobTable& blobs = services_.blobs;
   // Both ends of a link keep all its blobs, which the sender's checkpoint will need.
   const auto retain_messages = [&](const auto& messages) {

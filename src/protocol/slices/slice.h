@@ -69,6 +69,10 @@ class Slice {
   bool is_excluded_for_space() const;
   // Whether a new transfer or task would take disk space that the first unsaved slice needs, or
   // that other slices have claimed.
+  void track_disk_space(bool is_owner);
+  void claim_disk_space(bool may_work, bool has_job);
+  // Whether the slice has repeatedly filled this node's disk, which it now leaves to other runs.
+  bool is_backing_off() const;
   bool must_wait_for_space() const;
   // 0 unless this is a compute node, and all earlier slices have accepted.
   int count_unsaved_predecessors() const;
@@ -102,6 +106,7 @@ class Slice {
   std::optional<SliceReplicator> replicator_;
   SliceSupervisor supervisor_;
   SpaceClaim space_claim_{services_.claimed_states};
+  bool has_frontier_claim_ = false;
   int supervised_log_size_ = 0;
 
   std::string job_source_name_;

@@ -56,6 +56,18 @@ double SliceLog::find_chain_work() const {
   return 0;
 }
 
+int64_t SliceLog::count_blob_bytes() const {
+  std::map<std::string_view, int64_t> sizes_by_digest;
+  const auto add_blobs = [&](const auto& blobs) {
+    for (const pb::Blob& blob : blobs) sizes_by_digest[blob.digest()] = blob.size_bytes();
+  };
+  for (const pb::SliceMessage& input : stored_.inputs()) add_blobs(input.blobs());
+  for (const pb::TaskRecord& record : stored_.results()) add_blobs(record.result().outputs());
+  int64_t total_bytes = 0;
+  for (const auto& [digest, size_bytes] : sizes_by_digest) total_bytes += size_bytes;
+  return total_bytes;
+}
+
 int SliceLog::count_fine_solves() const {
   return std::ranges::count(stored_.results(), pb::TASK_KIND_FINE,
                             [](const pb::TaskRecord& record) { return record.task().kind(); });

@@ -26,6 +26,8 @@ class SliceLog {
   // The work per slice of the chain's latest coarse solve, here or in the predecessor; 0 if none.
   double find_chain_work() const;
   int count_fine_solves() const;
+  // The total size of the distinct blobs of the inputs and of the slice's own results.
+  int64_t count_blob_bytes() const;
 
   // Ignores a message after a gap, which the sender repeats.
   void add_input(size_t index, const pb::SliceMessage& message);

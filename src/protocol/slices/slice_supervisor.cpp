@@ -40,8 +40,8 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     return publish_decline();
   }
 
-  const auto failed_names =
-      confirm_own_failure(context_.runtime, context_.membership, run_.get_problem(), decline);
+  const auto failed_names = confirm_own_failure(context_.runtime, context_.membership,
+                                                run_.get_problem(), decline, outcome.message);
   if (!failed_names) {
     decline.set_has_worker_died(true);
     return publish_decline();
@@ -103,6 +103,19 @@ void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocki
                            slice_index_, runtime.get_name(),
                            std::chrono::duration_cast<std::chrono::seconds>(stalled_time).count(),
                            describe_phase(phase)));
+  context_.health.decline_slice(std::move(decline));
+}
+
+void SliceSupervisor::report_space_backoff() {
+  record_progress();
+  pb::DeclinedSlice decline = get_own_decline();
+  const std::string cause = fmt::format(
+      "slice_index={} needs more disk space for its iterations than node {} has; free space, add a "
+      "node with a larger disk, or use method=\"sequential\"",
+      slice_index_, context_.runtime.get_name());
+  if (decline.stall_cause() == cause) return;
+  decline.set_decline_count(decline.decline_count() + 1);
+  set_stall_cause(decline, cause);
   context_.health.decline_slice(std::move(decline));
 }
 

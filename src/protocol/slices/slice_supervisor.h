@@ -24,6 +24,8 @@ class SliceSupervisor {
   // Call one of these once per kRetryPeriod. Only a slice that `is_blocking` something stalls.
   void record_progress() { progressed_at_ = checked_at_ = context_.runtime.get_time(); }
   void check_stall(pb::SliceActivity::Phase phase, bool is_blocking);
+  // Declines the slice, so that it moves to a node that has not tried it, and names the cause.
+  void report_space_backoff();
 
  private:
   // This node's entry for the slice, or a new one.

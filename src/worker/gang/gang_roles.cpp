@@ -29,6 +29,9 @@ Result<GangLinkOptions> GangRoles::load_link_options(const pb::GangLinkSettings&
     auto context = TlsContext::create(settings.certificate_file(), settings.key_file());
     RETURN_IF_ERROR(context);
     tls_context_ = *std::move(context);
+  } else {
+    // The credentials may have been rotated. While the files are being replaced, the old ones stay.
+    std::ignore = tls_context_->reload(settings.certificate_file(), settings.key_file());
   }
   return GangLinkOptions{*tls_context_,
                          std::chrono::microseconds(settings.heartbeat_interval_us())};

@@ -1,6 +1,7 @@
 // Keeps workers between tasks, so that a model is created once for many of them.
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
 #include <functional>
@@ -22,6 +23,8 @@ struct WorkerPoolOptions {
   int64_t max_resident_size_bytes = int64_t{512} << 20;
   std::chrono::milliseconds idle_timeout{std::chrono::minutes(2)};
   std::string cpu_class{};
+  // Of the idle workers that are still creating their models. They use processors without a slot.
+  int max_preparing_count = 2;
 };
 
 struct WorkerPoolStatistics {
@@ -44,6 +47,12 @@ class WorkerPool {
   // Starts a worker for `job` unless an idle one exists, which then counts as just used. A busy
   // one does not suffice: the next task may preempt it.
   void prepare_worker(const pb::Job& job);
+  bool is_at_preparation_limit() const {
+    return std::ranges::count_if(entries_, [](const Entry& entry) {
+             return entry.idle_since_time && entry.worker->is_running() &&
+                    entry.worker->is_creating_model();
+           }) >= options_.max_preparing_count;
+  }
   // Returns a worker, for the caller alone, whose model is or will be created from the problem of
   // `job`. It gets `first_request`, if there is one, before a new model is created; the response is
   // ignored.
@@ -54,6 +63,12 @@ class WorkerPool {
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
   // After a failure whose cause may affect them too, such as the kill of their child processes.
   void end_idle_workers(const pb::Problem& problem);
+  // They keep their bundles from being evicted.
+  void end_all_idle_workers() {
+    for (const Entry& entry : entries_) {
+      if (entry.idle_since_time) entry.worker->terminate();
+    }
+  }
   // Ends only those that are still creating their model.
   void cancel_preparations(const pb::Problem& problem);
 

@@ -1,0 +1,50 @@
+// Keeps a run from filling this node's disk again and again with the same slice.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "protocol/core/runtime.h"
+#include "protocol/core/timing.h"
+
+namespace parareal {
+
+// An attempt lasts until the node leaves the run for lack of disk space. The first one shares the
+// disk with the run's later slices, so only the following ones delay the next.
+class SpaceBackoff {
+ public:
+  // Call these while the first unsaved slice, `slice_index`, is on this node.
+  void record_attempt(const Runtime& runtime, int slice_index, int64_t free_bytes) {
+    if (slice_index != slice_index_) *this = {};
+    slice_index_ = slice_index;
+    if (started_at_ == kDistantPast) started_at_ = runtime.get_time();
+    max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
+    retry_time_ = kDistantPast;
+  }
+  void record_exhaustion(const Runtime& runtime, int slice_index) {
+    if (slice_index != slice_index_ || started_at_ == kDistantPast) return;
+    const Duration attempt_time = runtime.get_time() - std::exchange(started_at_, kDistantPast);
+    if (++exhaustion_count_ == 1) return;
+    retry_time_ = runtime.get_time() +
+                  std::max(runtime.get_duration(kMinDelay), kDelayPerAttemptTime * attempt_time);
+  }
+  // False once `free_bytes` exceed those of all attempts by more than a state.
+  bool must_wait(const Runtime& runtime, int slice_index, int64_t free_bytes,
+                 int64_t state_size_bytes) const {
+    return slice_index == slice_index_ && runtime.get_time() < retry_time_ &&
+           free_bytes <= max_free_bytes_ + state_size_bytes;
+  }
+
+ private:
+  static constexpr Intervals kMinDelay{600};
+  static constexpr int kDelayPerAttemptTime = 8;
+
+  int slice_index_ = -1;
+  int exhaustion_count_ = 0;
+  int64_t max_free_bytes_ = 0;
+  Instant started_at_ = kDistantPast;  // Of the attempt in progress.
+  Instant retry_time_ = kDistantPast;
+};
+
+}  // namespace parareal
