@@ -8,6 +8,15 @@
 
 **Fix.** A file with `DT_AUDIT` or `DT_DEPAUDIT` in its dynamic segment is refused before the loader sees it.
 
-**Remaining.** The loader, `ompi_info` and the Python interpreters that `#!` lines name still run outside a sandbox, so a deliberately malformed file can run code there.
-
 **Test.** `BundleBuilderTest.AuditLibraryIsRefusedBeforeTheLoaderRunsIt`.
+
+## The tools
+
+The loader, `ompi_info` and the interpreters of `#!` lines still ran with the caller's permissions, so a model's files could select a program. `run_tool` now starts every tool but `PARAREAL_PYTHON` from a thread that
+has confined itself: Landlock forbids writes, a seccomp filter forbids sockets, signals and changes of attributes, and only the capabilities to read files remain.
+
+**Rejected.** bubblewrap. The tools must see the caller's paths and user; root would lose access to other users' directories, hosts without user namespaces could not submit, and a Python model runs its tools hundreds of times.
+
+**Cost.** A `python3` wrapper in a `#!` line that writes outside `TMPDIR`, or needs a socket, fails. A tool can still read what the caller can, as can a declaration in `paths`. Without Landlock, writes are not restricted.
+
+**Test.** `tests/models/test_bundling_tools.py`.

@@ -8,7 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
+#include <cstdlib>
+#include <thread>
 
+#include "bundle/packing/tool_confinement.h"
 #include "common/file.h"
 #include "common/utf8.h"
 
@@ -22,6 +25,38 @@ std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
   std::ranges::transform(strings, pointers.begin(),
                          [](const std::string& text) { return const_cast<char*>(text.c_str()); });
   return pointers;
+}
+
+// For the temporary files of a wrapper script. Its path is empty if it cannot be created.
+class ScratchDirectory {
+ public:
+  explicit ScratchDirectory(bool is_needed) {
+    std::error_code error;
+    std::string path = std::filesystem::temp_directory_path(error) / "parareal-tool-XXXXXX";
+    if (is_needed && !error && mkdtemp(path.data()) != nullptr) path_ = path;
+  }
+  ScratchDirectory(const ScratchDirectory&) = delete;
+  ~ScratchDirectory() {
+    if (std::error_code ignored_error; !path_.empty())
+      std::filesystem::remove_all(path_, ignored_error);
+  }
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+std::vector<std::string> list_variables(const ToolCommand& command,
+                                        const std::filesystem::path& scratch_directory) {
+  if (command.environment) return *command.environment;
+  std::vector<std::string> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (scratch_directory.empty() || !std::string_view(*variable).starts_with("TMPDIR="))
+      variables.emplace_back(*variable);
+  }
+  if (!scratch_directory.empty()) variables.push_back("TMPDIR=" + scratch_directory.string());
+  return variables;
 }
 
 Result<std::string> read_tail(const FileDescriptor& file, off_t max_size_bytes) {
@@ -55,11 +90,20 @@ Result<std::string> run_tool(const ToolCommand& command) {
   posix_spawn_file_actions_addclosefrom_np(&actions, std::ssize(streams));
   if (!command.working_directory.empty())
     posix_spawn_file_actions_addchdir_np(&actions, command.working_directory.c_str());
+  const ScratchDirectory scratch_directory(!command.is_trusted && !command.environment);
+  const std::vector<std::string> variables = list_variables(command, scratch_directory.get_path());
   pid_t process_id = 0;
-  const int error_number = posix_spawnp(
-      &process_id, program.c_str(), &actions, nullptr, make_pointer_array(command.arguments).data(),
-      command.environment ? make_pointer_array(*command.environment).data() : environ);
+  int error_number = 0;
+  Result<void> confined;
+  std::thread([&] {
+    if (!command.is_trusted) confined = confine_thread(scratch_directory.get_path());
+    if (!confined) return;
+    error_number = posix_spawnp(&process_id, program.c_str(), &actions, nullptr,
+                                make_pointer_array(command.arguments).data(),
+                                make_pointer_array(variables).data());
+  }).join();
   posix_spawn_file_actions_destroy(&actions);
+  RETURN_IF_ERROR(confined);
   errno = error_number;
   int status = 0;
   if (error_number != 0 || TEMP_FAILURE_RETRY(waitpid(process_id, &status, 0)) < 0)

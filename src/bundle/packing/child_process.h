@@ -15,6 +15,8 @@ struct ToolCommand {
   std::optional<std::vector<std::string>> environment{};  // NAME=VALUE; by default inherited.
   std::filesystem::path working_directory{};
   std::string_view input{};
+  // Only a program that the user has named directly runs without confine_thread.
+  bool is_trusted = false;
 };
 
 // Returns the standard output. If the exit status is not 0, the error quotes the standard error.

@@ -72,7 +72,8 @@ Result<PythonEnvironment> add_python_environment(const std::string& program, boo
   // interpreter ignore them.
   const Result<std::string> output =
       run_tool({.arguments = {program, "-E", "-B", "-Wignore", "-c", kListPythonFilesSource},
-                .input = request});
+                .input = request,
+                .is_trusted = needs_numpy});
   if (!output) {
     const ErrorCode code = output.error().code;
     return make_error(code == ErrorCode::kNotFound ? ErrorCode::kInvalidArgument : code,

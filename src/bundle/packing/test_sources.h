@@ -30,7 +30,8 @@ class BundleFixture : public ::testing::Test {
   std::string run_shell(const std::string& command, std::string_view input = {}) const {
     return *run_tool({.arguments = {"/bin/sh", "-ec", command},
                       .working_directory = get_path(""),
-                      .input = input});
+                      .input = input,
+                      .is_trusted = true});
   }
 
   void compile_library(const std::string& path, const std::string& source,
