@@ -92,3 +92,9 @@ The handler is removed. Such a reference now has these rules:
 **A declared library.** The first check of bundles covered only the model layer. A library that `paths` declared by its absolute path, and that the model opened
 with `dlopen`, still read libc's `step` and gave 9.3e-268 instead of 7. Such libraries are now checked too. Those of installed Python packages are not: their
 authors, not the analyst, would have to rename the symbol.
+
+**Packaged libraries.** Applying the check to them was tried on the 1,155 libraries and Python extensions of a Debian 12 host. It would refuse ten, all of which replace libc's names on purpose, among them
+libtirpc, libbsd and libattr. No symbol table tells such a library from one whose `gamma` is its own. One case is never intended, and none of those libraries has it: a variable with the name of one
+of libc's functions, as in the 9.3e-268 above. That is now refused in the packaged dependencies of a model's libraries; see `BundleBuilderTest.RefusesPackagedVariableThatIsAFunctionOfLibc`.
+
+**What remains.** Functions, and variables of the same kind, in packaged libraries. A library that Python opens is bound exactly as in a plain interpreter, and the attempts above show what rebinding it breaks.

@@ -188,6 +188,19 @@ TEST_F(BundleBuilderTest, RefusesSymbolThatLibcWouldReplace) {
   EXPECT_THAT(get_packing_error(), HasSubstr("'step' of libocean.so conflicts"));
 }
 
+TEST_F(BundleBuilderTest, RefusesPackagedVariableThatIsAFunctionOfLibc) {
+  write_file("conda/conda-meta/history", "");
+  const auto link_package = [this](const std::string& source) {
+    compile_library("conda/lib/libocean.so", source);
+    compile_library("model/slab.so", "double get_step(); double get_value() { return get_step(); }",
+                    "-Lconda/lib -locean -Wl,-rpath,\"$PWD/conda/lib\"");
+  };
+  link_package("double step = 7; double get_step() { return step; }");
+  EXPECT_THAT(get_packing_error(), HasSubstr("'step' of libocean.so conflicts"));
+  link_package("unsigned arc4random() { return 4; } double get_step() { return arc4random(); }");
+  EXPECT_EQ(get_packing_error(), "");
+}
+
 TEST_F(BundleBuilderTest, RefusesInvalidDeclarations) {
   for (const auto& [config, expected_text] : std::map<std::string, std::string>{
            {"paths = ['a/../../table']", "'a/../../table' in slab.bundle.toml is outside"},

@@ -129,8 +129,10 @@ Result<ElfSymbols> read_elf_symbols(const std::filesystem::path& path) {
   for (const Section& table : list_sections(elf, SHT_DYNSYM)) {
     GElf_Sym symbol;
     for (int index = 1; gelf_getsym(table.data, index, &symbol) != nullptr; ++index) {
-      if (symbol.st_shndx != SHN_UNDEF && GELF_ST_BIND(symbol.st_info) != STB_LOCAL)
-        symbols.exported_names.insert(get_string(elf, table, symbol.st_name));
+      if (symbol.st_shndx == SHN_UNDEF || GELF_ST_BIND(symbol.st_info) == STB_LOCAL) continue;
+      const std::string name = get_string(elf, table, symbol.st_name);
+      symbols.exported_names.insert(name);
+      if (GELF_ST_TYPE(symbol.st_info) == STT_OBJECT) symbols.variable_names.insert(name);
     }
     for (const Section& section : list_sections(elf, SHT_RELA)) {
       if (elf_getdata(elf_getscn(elf, section.linked_index), nullptr) != table.data) continue;

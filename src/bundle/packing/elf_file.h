@@ -23,6 +23,7 @@ struct ElfDependencies {
 
 struct ElfSymbols {
   std::set<std::string> exported_names;
+  std::set<std::string> variable_names;  // Those of exported_names that are data.
   // Those that the loader looks up in the process's global scope to apply a relocation.
   std::set<std::string> referenced_names;
 };

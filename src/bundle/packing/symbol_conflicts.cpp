@@ -1,5 +1,7 @@
 #include "bundle/packing/symbol_conflicts.h"
 
+#include <algorithm>
+
 #include "bundle/packing/elf_file.h"
 
 namespace parareal {
@@ -36,11 +38,30 @@ Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
     referenced_names.merge(symbols->referenced_names);
   }
 
+  // A packaged library may define one of libc's names on purpose, as libtirpc and libbsd do. But
+  // none means its variable to be one of libc's functions.
+  std::map<std::string, std::string> variable_exporter_names;
+  for (const ResolvedFile& dependency : dependencies) {
+    if (!is_packaged_library(dependency) ||
+        std::ranges::count(host_libraries, dependency.source_path) > 0)
+      continue;
+    const Result<ElfSymbols> symbols = read_elf_symbols(dependency.source_path);
+    RETURN_IF_ERROR(symbols);
+    for (const std::string& name : symbols->variable_names) {
+      if (symbols->referenced_names.contains(name))
+        variable_exporter_names.try_emplace(name, dependency.source_path.filename());
+    }
+  }
+
   std::vector<std::string> conflicts;
   for (const fs::path& path : host_libraries) {
     const Result<ElfSymbols> symbols = read_elf_symbols(path);
     RETURN_IF_ERROR(symbols);
     for (const std::string& name : symbols->exported_names) {
+      if (variable_exporter_names.contains(name) && !symbols->variable_names.contains(name)) {
+        exporter_names.insert(variable_exporter_names.extract(name));
+        referenced_names.insert(name);
+      }
       if (!exporter_names.contains(name) || referenced_names.erase(name) == 0) continue;
       conflicts.push_back(fmt::format("the symbol '{}' of {} conflicts with that of {}", name,
                                       exporter_names.at(name), path.filename().string()));
