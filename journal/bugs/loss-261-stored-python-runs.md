@@ -12,7 +12,9 @@ outside `problem_sha256`, since it decides only whether a solve fails, and so it
 **Rejected.** A mark in the bundle, which changes its digest, so that a request ID is not recognized, and which a new continuation would inherit unset. A new scheme
 version, with which stored runs stop iterating. Refusing only ranges that begin beyond the input, which misses a short last slice.
 
-**Cost.** A run of 0.5.0 that was wrong for these causes stays wrong, and `verify --serial` repeats it; `serial` of its job file fails. The start of a run that 0.5.0
-queued validates it with the checks, so a masked coordinate or initial state still refuses it.
+**Cost.** A run of 0.5.0 that was wrong for these causes stays wrong, and `verify --serial` repeats it; `serial` of its job file fails.
 
 **Test.** `test_stored_run_without_the_checks_gets_the_arrays_of_its_release` and `test_new_run_fails_on_a_masked_value` in `tests/models/`.
+
+**A queued run.** The start of a run that 0.5.0 queued parsed its job again, and so validated a problem without a scheme, which has the checks. It now passes an empty scheme.
+`BundledStartTest.RunWithoutArrayChecksIsValidatedWithoutThem` shows it.

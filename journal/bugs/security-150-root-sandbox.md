@@ -12,6 +12,9 @@
 **Rejected.** bubblewrap's `--remount-ro`, which also sets `nodev`. Doing it inside the sandbox, where the host runs on the bundle's libc and so after the model's code. An unprivileged
 user, which is stronger, but cannot reach root's cache and needs every staged file's owner changed. Refusing root, as which rented machines' boot scripts start nodes.
 
-**Cost.** One more `exec` per sandbox as root. The model can still read the files of `/proc` that only root's user ID protects.
+**Cost.** One more `exec` per sandbox as root.
 
 **Test.** `tests/models/test_root_sandbox.py`, with a canary device in its own mount namespace.
+
+**Files that only root may read.** The model could read `/proc/vmallocinfo`, `/proc/kpageflags` and the like. As root, each entry of `/proc` without read permission for others is now covered by `/dev/null` or an empty
+directory, which costs about 20 more mounts per sandbox. `test_model_sees_no_file_that_only_root_may_read` lists the modes.

@@ -35,3 +35,5 @@ No fix exists for the other chains. Their stored sums end at the old boundaries 
 a period that no single run has.
 
 **Later.** [restart-files](../restart-files.md) describes what became of the remainder.
+
+The stored periods cannot be changed: a sum cannot be divided at another boundary, and its digest is the run's result. `tests/known_issues/test_unverifiable_results.py` shows it on a stored cluster of 0.3.0.

@@ -12,6 +12,14 @@
 **Rejected.** Inheriting at the start without a flag: a job over HTTP inherits no key, so it would have differed from its later submission. Storing no completed problem:
 placement, admission and `plan` need its sizes.
 
-**Cost.** A queued job stores its keys twice. A run that 0.5.0 has queued has no record of what was given, and starts as it would have.
+**Cost.** A queued job stores its keys twice. 
 
 **Test.** `tests/runs/test_queued_defaults.py`.
+
+## Runs that 0.5.0 queued
+
+Their record does not say which keys were given, but that matters only for a key whose stored value equals its default with the placeholder and differs from its default with the final state.
+The start computes both defaults, by validating the job without that key. Any other value was given, or is the same either way. For such a key the job is ambiguous, so the run fails with
+`invalid_continuation` and names both values. Taking the new default would change a job that gave `ramp_start = 0`.
+
+**Cost.** One validation for each key that the predecessor lacks, or for each key of a job over HTTP, and a second if the default differs. **Test.** `BundledStartTest`.

@@ -17,6 +17,20 @@ At first they found nothing: at tolerance 0, the perturbation was below the roun
 which would cost a request per run; the list of unfinished ancestors is empty for any chain of complete runs.
 
 **Cost.** Such a sequential continuation has up to 6 probes and another `problem_sha256`. The status of a run that was continued from an active one needs that run's record too.
-Once the failed ancestor is deleted, its failure is forgotten, and a result that such a descendant has delivered is not rewritten.
 
 **Test.** `tests/runs/test_disproved_bounds.py` and `RunDeliveryTest.FailureWithdrawsTheBoundsThatItDisproves`.
+
+## Further forms
+
+| Form | Fix |
+|---|---|
+| The failed ancestor was deleted | Its tombstone, which is permanent, keeps the code. Counting every deleted ancestor as failed would have withdrawn valid bounds at each expiry. |
+| 0.5.0 listed no ancestors | The status of a job without `lists_ancestors` names its predecessor and, until it is complete, its retry source. `AncestorReader` follows these links, and remembers complete runs, so a list reads each run once. |
+| An ensemble's status, and delivery | See [wrong-421](wrong-421-ensemble-status-keeps-disproved-bounds.md) and [wrong-422](wrong-422-delivery-keeps-disproved-bounds.md). |
+
+**Cost.** The status of a continuation of 0.5.0 needs the records of its chain, once per node for those that are complete.
+
+**What remains.** A file that was fetched, or a delivery that was confirmed, before the failure keeps its bound. No service can change the first. For the second, withholding the confirmation
+until all ancestors have ended would make a branch of a held spin-up wait forever, and a record does not know its descendants, which may have expired. A failed run that 0.5.0 has deleted left no code.
+
+**Tests.** `test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery` and `PredecessorReaderTest`.

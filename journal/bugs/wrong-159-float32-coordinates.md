@@ -9,6 +9,12 @@
 **Fix.** Either tolerance is at most a tenth of the coordinate's spacing. A state's description has the end points of any coordinate that float32 does not resolve so far. A stored run's
 region is also resolved by the earlier rule, if that gives its stored boxes.
 
-**Cost.** The continuation of a run of 0.5.0, which has no end points, is still compared as float32.
-
 **Test.** `JobConditionsTest.LargeCoordinatesMayDifferOnlyByRounding` and `PlannedRegionTest.LimitsOfLargeCoordinatesSelectNoFurtherCell`.
+
+## Runs of 0.5.0
+
+Such a run has no end points, but the description of a plug-in has its coordinates in double precision. A node derives the end points from that when it reads a predecessor, at the cost of
+fetching the description's first arrays. `PredecessorReaderTest.StoredCoordinatesAreComparedInDoublePrecision` shows it.
+
+**What remains.** A restart file of 0.5.0 has only the digest of the float32 values, which is equal for both grids, so no check can tell them apart. A client's local continuation, and that of an
+`ocean-heat` run without a description, are compared likewise.

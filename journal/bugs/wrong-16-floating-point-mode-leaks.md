@@ -25,3 +25,5 @@ which an upgrade must not do. The record does not hold the mode, so `verify --re
 `test_old_means_do_not_depend_on_the_rounding_mode_of_the_model` shows a run of 8fb0f03, as an expected failure.
 
 **Later.** [restart-files](../restart-files.md) describes what became of the remainder.
+
+The stored means cannot be changed: their digests are the run's result, and the record does not hold the mode. `tests/known_issues/test_unverifiable_results.py` shows it on a stored cluster of 0.3.0.

@@ -41,3 +41,5 @@ first variable's units, and digests are compared as far as both go. It costs 8 b
 undetected. `JobConditionsTest.StoredUnitsOfAnOnlyVariableAreCompared` shows it.
 
 **Later.** [restart-files](../restart-files.md) describes what became of the remainder.
+
+No fix exists for a run that is declared `unverified`: the model `cooling` stores the same record and states with any `step_duration_s`, so two runs with equal bytes need different answers. `tests/known_issues/test_unverifiable_results.py` shows it on a stored cluster of 0.3.0.

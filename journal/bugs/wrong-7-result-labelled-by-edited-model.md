@@ -26,3 +26,5 @@ for runs with split inputs.
 **Test.** `tests/models/test_result_labels.py`.
 
 **Later.** [restart-files](../restart-files.md) describes what became of the remainder.
+
+No fix exists with `--unverified`: two models that differ only in `step_duration_s` stored equal bytes, and need different labels. `tests/known_issues/test_unverifiable_results.py` shows it on a stored cluster of 0.3.0.

@@ -39,6 +39,7 @@ class FakeBackend final : public Backend {
 
   void complete_problem(const pb::Problem& problem, Callback<CompletedProblem> callback) override {
     if (defers_validations) return deferred_validations.push_back(std::move(callback));
+    if (answer_validation) return callback(answer_validation(problem));
     if (problem.model().name() != get_test_model().name) {
       return callback(Error{ErrorCode::kInvalidArgument, "unknown model"});
     }
@@ -91,6 +92,7 @@ class FakeBackend final : public Backend {
   int64_t received_size_bytes = 0;
   std::function<pb::ClientResponse(const pb::ClientRequest&)> answer_request =
       [](const pb::ClientRequest&) { return pb::ClientResponse(); };
+  std::function<Result<CompletedProblem>(const pb::Problem&)> answer_validation;
   std::vector<pb::ClientRequest> requests;
   std::vector<std::function<void(pb::ClientResponse)>> deferred_requests;
   std::vector<Callback<CompletedProblem>> deferred_validations;

@@ -103,25 +103,6 @@ json format_run_list(const pb::ClientRequest::ListRuns& options, const pb::Clien
   return document;
 }
 
-// Applies add_inherited_error to the runs from `run_index` on, one at a time.
-void add_inherited_errors(Service& service, const std::shared_ptr<pb::ClientResponse>& list,
-                          int run_index, const std::function<void()>& callback) {
-  while (run_index < list->runs_size() && !list->runs(run_index).has_unknown_initial_error() &&
-         list->runs(run_index).unfinished_ancestors().empty()) {
-    ++run_index;
-  }
-  if (run_index == list->runs_size()) return callback();
-  const auto handle_run = [&service, list, run_index, callback](Result<pb::RunStatus> run) {
-    if (run) {
-      *list->mutable_runs(run_index) = *std::move(run);
-    } else {
-      list->mutable_runs(run_index)->set_is_unavailable(true);
-    }
-    add_inherited_errors(service, list, run_index + 1, callback);
-  };
-  service.predecessors.add_inherited_error(list->runs(run_index), handle_run);
-}
-
 }  // namespace
 
 Result<StateNames> read_expected_states(const Request& request) {
@@ -142,7 +123,7 @@ Result<void> list_runs(Service& service, const Request& request, const Responder
     if (options.is_brief())
       return respond(make_json_response(format_run_list(options, answer, {})));
     const auto list = std::make_shared<pb::ClientResponse>(std::move(answer));
-    add_inherited_errors(service, list, /*run_index=*/0, [&service, options, list, respond] {
+    service.predecessors.add_inherited_errors(list, [&service, options, list, respond] {
       respond(make_json_response(
           format_run_list(options, *list, service.workload.predict_finish_times())));
     });

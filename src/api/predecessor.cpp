@@ -129,6 +129,7 @@ Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecess
 }
 
 void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job& job) {
+  job.set_lists_ancestors(true);
   if (job.predecessor_run_id().empty()) return;
   const bool has_saved_state = predecessor && starts_from_saved_state(job, *predecessor);
   const bool has_final_state =
@@ -146,7 +147,10 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));
   // Keeps an ancestor whose failure is already known, since this job's bounds rest on it too.
-  *job.mutable_unfinished_ancestors() = predecessor->unfinished_ancestors();
+  job.clear_unfinished_ancestors();
+  for (const pb::UnfinishedAncestor& ancestor : predecessor->unfinished_ancestors()) {
+    if (!ancestor.is_retry_source()) *job.add_unfinished_ancestors() = ancestor;
+  }
   if (job.awaits_predecessor() || predecessor->state() == pb::RUN_STATE_COMPLETE) return;
   if (predecessor->state() != pb::RUN_STATE_RUNNING && bound) return;
   pb::UnfinishedAncestor& ancestor = *job.add_unfinished_ancestors();

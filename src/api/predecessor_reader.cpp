@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "api/node_client.h"
 #include "api/predecessor.h"
+#include "api/stored_coordinates.h"
 #include "common/input_parts.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
-#include "scheme/certificate/disproof.h"
 #include "scheme/model/state_description.h"
 #include "scheme/selection/model_id.h"
 
@@ -64,8 +65,10 @@ void PredecessorReader::complete_predecessor(pb::RunStatus run,
 
 void PredecessorReader::add_state_description(pb::RunStatus run,
                                               const Callback<pb::RunStatus>& callback) {
+  if (run.job().has_state_description())
+    return add_coordinate_ranges(backend_, std::move(run), callback);
   // The later parts of split inputs are large.
-  if (run.job().has_state_description() || !has_proved_model(run.job().problem()) ||
+  if (!has_proved_model(run.job().problem()) ||
       std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
                           &pb::ModelInput::name)) {
     return callback(std::move(run));
@@ -75,27 +78,39 @@ void PredecessorReader::add_state_description(pb::RunStatus run,
   derive_state_description(run, job->problem(), /*input_index=*/0, callback);
 }
 
-void PredecessorReader::add_ancestor_failure(pb::RunStatus run, int ancestor_index,
-                                             const Callback<pb::RunStatus>& callback) {
-  if (ancestor_index == run.unfinished_ancestors_size()) return callback(std::move(run));
-  pb::ClientRequest request;
-  request.mutable_get_run()->set_run_id(run.unfinished_ancestors(ancestor_index).run_id());
-  auto handle_answer = [this, run = std::move(run), ancestor_index,
-                        callback](const Result<pb::ClientResponse>& answer) mutable {
-    if (!answer && answer.error().code != ErrorCode::kNotFound) return callback(answer.error());
-    const std::string code = answer ? answer->run().disproving_failure_code() : "";
-    if (!disproves_bound(code, run.unfinished_ancestors(ancestor_index).error_bound()))
-      return add_ancestor_failure(std::move(run), ancestor_index + 1, callback);
-    run.set_disproving_failure_code(code);
-    callback(std::move(run));
-  };
-  send_node_request(backend_, request, std::move(handle_answer));
-}
-
 void PredecessorReader::add_inherited_error(pb::RunStatus run,
                                             const Callback<pb::RunStatus>& callback) {
-  if (!run.unfinished_ancestors().empty())
-    return add_ancestor_failure(std::move(run), /*ancestor_index=*/0, callback);
+  ancestors_.add_ancestor_failure(std::move(run), [this, callback](Result<pb::RunStatus> result) {
+    if (!result) return callback(std::move(result));
+    add_unknown_initial_error(*std::move(result), callback);
+  });
+}
+
+void PredecessorReader::add_inherited_errors(const std::shared_ptr<pb::ClientResponse>& list,
+                                             const std::function<void()>& callback,
+                                             int first_index) {
+  for (int index = first_index; index < list->runs_size(); ++index) {
+    const pb::RunStatus& run = list->runs(index);
+    if (!run.has_unknown_initial_error() && run.unfinished_ancestors().empty()) continue;
+    // The later of the call's return and its answer continues, so that the stack does not grow.
+    const auto has_first_ended = std::make_shared<bool>(false);
+    add_inherited_error(
+        run, [this, list, callback, index, has_first_ended](Result<pb::RunStatus> result) {
+          if (result) {
+            *list->mutable_runs(index) = *std::move(result);
+          } else {
+            list->mutable_runs(index)->set_is_unavailable(true);
+          }
+          if (std::exchange(*has_first_ended, true))
+            add_inherited_errors(list, callback, index + 1);
+        });
+    if (!std::exchange(*has_first_ended, true)) return;
+  }
+  callback();
+}
+
+void PredecessorReader::add_unknown_initial_error(pb::RunStatus run,
+                                                  const Callback<pb::RunStatus>& callback) {
   if (!run.has_unknown_initial_error()) return callback(std::move(run));
   const auto handle_answer = [this, run, callback](const Result<pb::ClientResponse>& answer) {
     if (!answer) return callback(answer.error());

@@ -1,10 +1,13 @@
 // Reads the runs that jobs continue, and derives what an earlier release did not store in them.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "api/ancestor_reader.h"
 #include "api/backend.h"
 
 namespace parareal::api {
@@ -24,14 +27,16 @@ class PredecessorReader {
   void complete_predecessor(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // Adds the inherited error to the bounds and the job of a continuation that was stored without
   // it. If it is unknown, the job stays as it is, and the bounds become the largest finite double.
-  // Also sets disproving_failure_code if one of the run's unfinished_ancestors has failed since.
+  // Also applies AncestorReader::add_ancestor_failure.
   void add_inherited_error(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
+  // Applies add_inherited_error to each of the list's runs. One for which it fails is unavailable.
+  void add_inherited_errors(const std::shared_ptr<pb::ClientResponse>& list,
+                            const std::function<void()>& callback, int first_index = 0);
 
  private:
   using OptionalBound = std::optional<double>;
 
-  void add_ancestor_failure(pb::RunStatus run, int ancestor_index,
-                            const Callback<pb::RunStatus>& callback);
+  void add_unknown_initial_error(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // `run` has its job. Only the built-in model is known to be the one that solved it.
   void add_state_description(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // `run` has its job.
@@ -40,6 +45,7 @@ class PredecessorReader {
                                 int input_index, const Callback<pb::RunStatus>& callback);
 
   Backend& backend_;
+  AncestorReader ancestors_{backend_};
   // By run ID. Without it, a list would take time quadratic in the length of a chain.
   std::map<std::string, OptionalBound> derived_bounds_;
 };

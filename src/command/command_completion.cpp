@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "command/checked_launch.h"
+#include "scheme/problem/command_defaults.h"
 #include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
@@ -58,7 +59,7 @@ pb::StateDescription describe_command_state(const pb::CommandModel& model) {
 Result<CompletedProblem> complete_command_problem(const ModelImage& image, pb::Problem problem,
                                                   const BlobFile* initial_state) {
   RETURN_IF_ERROR(validate_problem(problem));
-  if (problem.slots_per_solve() == 1) problem.clear_slots_per_solve();
+  normalize_command_keys(problem);
   const Result<std::unique_ptr<Launch>> launch =
       Launch::create(image, problem, get_step_range(problem, 0), initial_state);
   RETURN_IF_ERROR(launch);

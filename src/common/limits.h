@@ -19,4 +19,7 @@ inline constexpr int kMaxUnfinishedRunCount = 20'000;  // Started or queued.
 inline constexpr int kMaxNodeCount = 2048;
 inline constexpr int kMaxRecordHolderCount = 16;
 
+// Validation allows 120 s, and a worker may also have to wait for a core.
+inline constexpr double kDefaultCreateTimeoutS = 600;
+
 }  // namespace parareal

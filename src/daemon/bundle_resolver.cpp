@@ -29,7 +29,7 @@ void BundleResolver::resolve_bundle(const pb::ModelSpecification& model, const C
 
 void BundleResolver::handle_registered_bundle(const Resolution& resolution,
                                               const Result<RegisteredBundle>& registered) {
-  if (!registered) return refuse_bundle(resolution, registered.error());
+  if (!registered) return use_stored_bundle(resolution, registered.error());
   if (resolution.bundle.digest() == registered->digest)
     return use_registered_bundle(resolution, *registered);
   // A node with outdated files neither accepts the job nor refuses it.
@@ -44,12 +44,31 @@ void BundleResolver::handle_registered_bundle(const Resolution& resolution,
         }
         if (resolution.bundle.digest().empty())
           return use_registered_bundle(resolution, *registered);
-        refuse_bundle(
+        use_stored_bundle(
             resolution,
             make_error(ErrorCode::kInvalidArgument,
                        "the registered model {} has sha256={}; expected model_bundle.sha256={}",
                        resolution.model_name, format_hex(registered->digest),
                        format_hex(resolution.bundle.digest())));
+      });
+}
+
+// A registered bundle stays so for as long as a run has it, also once the operator has replaced it.
+void BundleResolver::use_stored_bundle(const Resolution& resolution, const Error& refusal) {
+  if (resolution.bundle.source_run_id().empty()) return refuse_bundle(resolution, refusal);
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(resolution.bundle.source_run_id());
+  request.mutable_get_run()->set_include_job(true);
+  host_.handle_client_request(
+      request, [this, resolution, refusal](const pb::ClientResponse& response) {
+        if (response.error_code() == static_cast<int>(ErrorCode::kUnavailable))
+          return resolution.callback(Error{ErrorCode::kUnavailable, response.error_message()});
+        const pb::ModelBundle& bundle = response.run().job().problem().model().bundle();
+        if (!bundle.is_registered() || bundle.digest() != resolution.bundle.digest())
+          return refuse_bundle(resolution, refusal);
+        Resolution stored{resolution.model_name, bundle, resolution.callback};
+        stored.bundle.clear_is_attached();
+        unpack_bundle(std::move(stored));
       });
 }
 
@@ -98,6 +117,7 @@ void BundleResolver::list_bundle_blobs(Resolution resolution, const Bundle& bund
         format_hex(bundle.manifest_digest), bundle.settings.model_name, format_hex(bundle.digest),
         resolution.model_name, format_hex(resolution.bundle.digest())));
   }
+  resolution.bundle.clear_source_run_id();
   resolution.bundle.set_isolation(policy_.get_isolation());
   resolution.bundle.set_is_cpu_dependent(!bundle.settings.is_cpu_independent);
   pb::ManifestBlobs& blobs = *resolution.bundle.mutable_blobs();

@@ -31,6 +31,7 @@ class BundleResolver {
 
   void handle_registered_bundle(const Resolution& resolution,
                                 const Result<RegisteredBundle>& registered);
+  void use_stored_bundle(const Resolution& resolution, const Error& refusal);
   void refuse_bundle(const Resolution& resolution, Error error) const;
   void use_registered_bundle(Resolution resolution, const RegisteredBundle& registered);
   void unpack_bundle(Resolution resolution);

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "api/predecessor.h"
+#include "common/input_parts.h"
+#include "daemon/provisional_defaults.h"
 #include "job/given_keys.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
@@ -18,6 +20,28 @@ namespace {
 constexpr std::chrono::milliseconds kPollPeriod{250};
 // A transfer may outlast any number of attempts, but a node with a faulty disk never advances it.
 constexpr int kMaxStalledAttemptCount = 3;
+
+// Below the limits of the validation queues, which submissions use too.
+constexpr size_t kMaxValidatingRunCount = 64;
+
+struct StartBlob {
+  std::string run_id;  // Of the record that lists it.
+  Digest digest;
+};
+
+std::vector<StartBlob> list_start_blobs(const std::string& run_id, const pb::Job& job,
+                                        bool includes_bundle) {
+  std::vector<StartBlob> blobs;
+  for (const pb::ModelInput& input : job.problem().model().inputs()) {
+    blobs.push_back({input.name() == kInitialStateInputName ? job.predecessor_run_id() : run_id,
+                     input.blob().digest()});
+  }
+  const pb::ManifestBlobs& bundle = job.problem().model().bundle().blobs();
+  if (!includes_bundle || !bundle.has_root()) return blobs;
+  blobs.push_back({run_id, bundle.root().digest()});
+  for (const pb::Blob& blob : bundle.descendants()) blobs.push_back({run_id, blob.digest()});
+  return blobs;
+}
 
 // The job that a client would submit now that `predecessor` is complete.
 Result<pb::Job> resolve_initial_state(pb::Job job, const pb::RunStatus& predecessor) {
@@ -73,6 +97,7 @@ void ContinuationStarter::read_run(const std::string& run_id) {
   backend_.send_request(request, [this, run_id](const pb::ClientResponse& response) {
     if (response.run().is_queued()) return read_predecessor(response.run());
     fetch_progress_.erase(run_id);
+    bundle_fetching_run_ids_.erase(run_id);
     end_attempt(run_id);
   });
 }
@@ -134,32 +159,36 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
   if (const pb::ModelSpecification& model = run.job().problem().model(); model.has_bundle())
     *job->mutable_problem()->mutable_model()->mutable_bundle() = model.bundle();
   copy_release_fields(run.job().problem(), *job->mutable_problem());
+  // A problem without a scheme is validated with the checks of
+  // SchemeParameters.checks_model_arrays.
+  if (job->problem().model().has_bundle() && !run.job().problem().scheme().checks_model_arrays())
+    job->mutable_problem()->mutable_scheme();
   if (run.job().has_state_description())
     *job->mutable_state_description() = run.job().state_description();
-  fetch_inputs(run.run_id(), *job, /*input_index=*/0);
+  fetch_inputs(std::make_shared<Start>(run, predecessor->job(), *std::move(job)),
+               /*input_index=*/0);
 }
 
-void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
-                                       int input_index) {
-  const auto& inputs = job.problem().model().inputs();
-  if (input_index == inputs.size()) {
+void ContinuationStarter::fetch_inputs(const std::shared_ptr<const Start>& start, int input_index) {
+  const std::string& run_id = start->run.run_id();
+  const std::vector<StartBlob> blobs =
+      list_start_blobs(run_id, start->job, bundle_fetching_run_ids_.contains(run_id));
+  if (input_index == std::ssize(blobs)) {
+    if (validating_run_ids_.size() >= kMaxValidatingRunCount) return end_attempt(run_id);
     validating_run_ids_.insert(run_id);
-    return job.has_predecessor_perturbation() ? perturb_state(run_id, job)
-                                              : validate_job(run_id, job);
+    return check_defaults(*start);
   }
-  const pb::ModelInput& input = inputs[input_index];
+  const StartBlob& blob = blobs[input_index];
   pb::ClientRequest request;
   pb::ClientRequest::FetchBlob& fetch = *request.mutable_fetch_blob();
-  fetch.set_run_id(input.name() == kInitialStateInputName ? job.predecessor_run_id() : run_id);
-  fetch.set_digest(input.blob().digest());
+  fetch.set_run_id(blob.run_id);
+  fetch.set_digest(blob.digest);
   fetch.set_is_retained(true);
-  backend_.send_request(
-      request, [this, run_id, job, input_index](const pb::ClientResponse& response) {
-        if (response.error_code() == 0) return fetch_inputs(run_id, job, input_index + 1);
-        handle_fetch_error(run_id, input_index,
-                           job.problem().model().inputs(input_index).blob().digest(),
-                           response.error_message());
-      });
+  backend_.send_request(request, [this, run_id, start, input_index,
+                                  digest = blob.digest](const pb::ClientResponse& response) {
+    if (response.error_code() == 0) return fetch_inputs(start, input_index + 1);
+    handle_fetch_error(run_id, input_index, digest, response.error_message());
+  });
 }
 
 void ContinuationStarter::handle_fetch_error(const std::string& run_id, int input_index,
@@ -173,6 +202,19 @@ void ContinuationStarter::handle_fetch_error(const std::string& run_id, int inpu
     return decline_run(run_id, {ErrorCode::kUnavailable, message});
   }
   end_attempt(run_id);
+}
+
+void ContinuationStarter::check_defaults(const Start& start) {
+  const auto handle_conflict = [this, run_id = start.run.run_id(),
+                                job = start.job](const Result<std::string>& conflict) {
+    if (!conflict) return decline_run(run_id, conflict.error());
+    if (!conflict->empty()) return fail_run(run_id, "invalid_continuation", *conflict);
+    job.has_predecessor_perturbation() ? perturb_state(run_id, job) : validate_job(run_id, job);
+  };
+  if (start.run.job().has_given_keys() || !start.job.problem().model().has_bundle())
+    return handle_conflict(std::string());
+  find_provisional_default(backend_, validator_, start.run, start.predecessor_job, start.job,
+                           handle_conflict);
 }
 
 // Gives the job that a client would submit with [ensemble.perturbation] now.
@@ -230,11 +272,14 @@ void ContinuationStarter::handle_validation(const std::string& run_id, pb::Job j
 }
 
 void ContinuationStarter::decline_run(const std::string& run_id, const Error& error) {
+  // The record lists the blobs of a queued job, so a missing one is no fault of the job.
+  const bool lacks_blob = error.message.ends_with(kMissingInputDescription);
+  if (lacks_blob && bundle_fetching_run_ids_.insert(run_id).second) return end_attempt(run_id);
   if (validating_run_ids_.contains(run_id)) declined_run_ids_.insert(run_id);
   pb::ClientRequest request;
   // A job whose workers are killed on every node must not stay queued.
-  if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted ||
-      api::is_worker_killed(error)) {
+  if ((error.code == ErrorCode::kInvalidArgument && !lacks_blob) ||
+      error.code == ErrorCode::kResourceExhausted || api::is_worker_killed(error)) {
     request.mutable_dequeue_run()->set_refusal(error.message);
     ++refusal_count_;
   } else {
@@ -252,6 +297,7 @@ void ContinuationStarter::fail_run(const std::string& run_id, const std::string&
 
 void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientRequest request) {
   fetch_progress_.erase(run_id);
+  bundle_fetching_run_ids_.erase(run_id);
   request.mutable_dequeue_run()->set_run_id(run_id);
   backend_.send_request(request,
                         [this, run_id](const pb::ClientResponse&) { end_attempt(run_id); });

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -35,14 +36,21 @@ class ContinuationStarter {
     int stalled_attempt_count = 0;
   };
 
+  struct Start {
+    pb::RunStatus run;
+    pb::Job predecessor_job;
+    pb::Job job;  // With its initial state.
+  };
+
   // The steps of an attempt, in order.
   void read_run(const std::string& run_id);
   void read_predecessor(const pb::RunStatus& run);
   void handle_predecessor(const pb::RunStatus& run, const pb::ClientResponse& response);
   void resolve_job(const pb::RunStatus& run, const Result<pb::RunStatus>& predecessor);
-  void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
+  void fetch_inputs(const std::shared_ptr<const Start>& start, int input_index);
   void handle_fetch_error(const std::string& run_id, int input_index, const Digest& digest,
                           const std::string& message);
+  void check_defaults(const Start& start);
   void perturb_state(const std::string& run_id, const pb::Job& job);
   void validate_job(const std::string& run_id, const pb::Job& job,
                     const pb::StateExtent& extent = {});
@@ -60,6 +68,8 @@ class ContinuationStarter {
   std::set<std::string> attempted_run_ids_;
   std::set<std::string> validating_run_ids_;
   std::set<std::string> declined_run_ids_;
+  // Their validation has lacked a blob, so their attempts fetch the bundle as they do the inputs.
+  std::set<std::string> bundle_fetching_run_ids_;
   int64_t refusal_count_ = 0;
   std::map<std::string, FetchProgress> fetch_progress_;  // By run ID.
 };

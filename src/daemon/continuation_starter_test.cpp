@@ -1,11 +1,16 @@
 #include "daemon/continuation_starter.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "api/fake_backend.h"
+#include "common/input_parts.h"
+#include "common/limits.h"
+#include "scheme/model/state_description.h"
 
 namespace parareal {
 namespace {
@@ -123,6 +128,91 @@ TEST_F(SlowStartTest, StartCountsAsWorkUnlessItHasFailedBefore) {
   event_loop_.run_one();
   EXPECT_EQ(backend_.deferred_validations.size(), 1);
   EXPECT_FALSE(starter_.is_starting_model());
+}
+
+// The queued run has a bundle, and is stored as release 0.5.0 did.
+class BundledStartTest : public SlowStartTest {
+ protected:
+  BundledStartTest() {
+    for (pb::RunStatus* run : {&predecessor_, &run_}) {
+      pb::ModelBundle& bundle =
+          *run->mutable_job()->mutable_problem()->mutable_model()->mutable_bundle();
+      bundle.set_digest(compute_digest("bundle"));
+      bundle.mutable_blobs()->mutable_root()->set_digest(compute_digest("manifest"));
+      bundle.mutable_blobs()->add_descendants()->set_digest(compute_digest("pack"));
+    }
+  }
+
+  // The default of the key `target` is 1 without an initial state, and `final_default` with one.
+  void start_with_target(double stored_value, double final_default) {
+    *run_.mutable_job()->mutable_problem()->mutable_model()->add_parameters() =
+        make_number_parameter("target", stored_value);
+    backend_.answer_validation = [final_default](pb::Problem problem) {
+      if (std::ranges::count(problem.model().parameters(), "target", &pb::ModelParameter::key) ==
+          0) {
+        *problem.mutable_model()->add_parameters() = make_number_parameter(
+            "target", find_initial_state(problem) == nullptr ? 1 : final_default);
+      }
+      return CompletedProblem{problem};
+    };
+    poll_until_dequeued();
+  }
+};
+
+TEST_F(BundledStartTest, ValueThatMayBeAProvisionalDefaultFailsTheRun) {
+  start_with_target(/*stored_value=*/1, /*final_default=*/2);
+  ASSERT_TRUE(dequeue_request_);
+  EXPECT_THAT(dequeue_request_.value_or(pb::ClientRequest::DequeueRun()).failure().message(),
+              testing::HasSubstr("provisional default"));
+}
+
+TEST_F(BundledStartTest, ValueThatIsNoDefaultIsKept) {
+  start_with_target(/*stored_value=*/3, /*final_default=*/2);
+  EXPECT_TRUE(dequeue_request_ && dequeue_request_->has_problem());
+}
+
+TEST_F(BundledStartTest, ConstantDefaultIsKept) {
+  start_with_target(/*stored_value=*/1, /*final_default=*/1);
+  EXPECT_TRUE(dequeue_request_ && dequeue_request_->has_problem());
+}
+
+TEST_F(BundledStartTest, RunWithoutArrayChecksIsValidatedWithoutThem) {
+  backend_.answer_validation = [](const pb::Problem& problem) -> Result<CompletedProblem> {
+    if (problem.has_scheme() && !problem.scheme().checks_model_arrays())
+      return CompletedProblem{problem};
+    return Error{ErrorCode::kInvalidArgument, "the coordinate has masked values"};
+  };
+  poll_until_dequeued();
+  EXPECT_TRUE(dequeue_request_ && dequeue_request_->has_problem());
+}
+
+TEST_F(BundledStartTest, MissingPackIsFetchedInsteadOfRefusingTheJob) {
+  backend_.answer_validation = [this](const pb::Problem& problem) -> Result<CompletedProblem> {
+    const auto is_pack_fetch = [](const pb::ClientRequest& request) {
+      return request.fetch_blob().digest() == compute_digest("pack");
+    };
+    if (std::ranges::any_of(backend_.requests, is_pack_fetch)) return CompletedProblem{problem};
+    return make_error(ErrorCode::kInvalidArgument, "a pack {}", kMissingInputDescription);
+  };
+  poll_until_dequeued();
+  EXPECT_TRUE(dequeue_request_ && dequeue_request_->has_problem());
+}
+
+TEST_F(SlowStartTest, ManyPerturbedStartsStayBelowTheLimitOfValidations) {
+  run_.mutable_job()->mutable_predecessor_perturbation()->set_amplitude(0.1);
+  backend_.defers_validations = true;
+  backend_.answer_request = [this](const pb::ClientRequest& request) {
+    pb::ClientResponse response = answer_request(request);
+    if (request.has_get_run()) response.mutable_run()->set_run_id(request.get_run().run_id());
+    for (int index = 0; request.has_take_start_requests() && index < 2 * kMaxStartedRunCount;
+         ++index)
+      response.add_runs()->set_run_id(std::to_string(index));
+    return response;
+  };
+  event_loop_.run_one();
+  EXPECT_FALSE(dequeue_request_);
+  EXPECT_GT(backend_.deferred_validations.size(), 0);
+  EXPECT_LT(backend_.deferred_validations.size(), kMaxStartedRunCount);
 }
 
 }  // namespace

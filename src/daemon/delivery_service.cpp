@@ -140,8 +140,13 @@ void DeliveryService::handle_run(const std::string& run_id, const pb::ClientResp
     return release_entry(entry);
   if (!entry.delivery || !entry.delivery->has_definition(run)) create_delivery(entry, run);
   if (run.state() != pb::RUN_STATE_RUNNING ||
-      count_deliverable_slices(run) > entry.progress.slice_count())
-    return start_thread(entry, run);
+      count_deliverable_slices(run) > entry.progress.slice_count()) {
+    // A busy entry is not erased.
+    return ancestors_.add_ancestor_failure(
+        run, [this, &entry](const Result<pb::RunStatus>& result) {
+          result ? start_thread(entry, *result) : release_entry(entry);
+        });
+  }
   // The holder that has the last report may have been lost.
   if (run.delivery().reported_slice_count() != entry.progress.slice_count() ||
       run.delivery().slice_count() < entry.progress.slice_count() ||

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <future>
 
+#include "api/ancestor_reader.h"
 #include "daemon/blocking_backend.h"
 #include "daemon/daemon_config.h"
 #include "daemon/logger.h"
@@ -64,6 +65,7 @@ class DeliveryService {
 
   boost::asio::steady_timer timer_;
   api::Backend& backend_;
+  api::AncestorReader ancestors_{backend_};
   Logger& logger_;
   const std::string node_name_;
   const bool is_storage_node_;

@@ -43,7 +43,8 @@ enum class MessageKind : int64_t {
   kLoadFailed = 2,  // Whether a file may be missing;; message.
 
   // Calls. The kReturn of one that has failed may have its cause as the only text.
-  // step_count, first_step_index, slots_per_solve, checks_arrays; tolerance -> see ModelInfoIndex.
+  // step_count, first_step_index, slots_per_solve, checks_arrays, first_checked_step_index;
+  // tolerance -> see ModelInfoIndex.
   kCreate = 10,
   kDestroy = 11,  // The host exits instead of returning.
   // The integers of each of the others begin with those of CallIndex.

@@ -35,6 +35,9 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
   // As in a worker, so that a child which is being forked during a suspension is resumed.
   sigemptyset(&signals);
   sigaddset(&signals, SIGCONT);
+  // A suspended group gets SIGHUP when its service dies. It would kill only the parent process of
+  // bubblewrap, for which the child waits forever during the set-up.
+  sigaddset(&signals, SIGHUP);
   posix_spawnattr_setsigmask(&attributes, &signals);
   // Not a new session: its scheduler autogroup would cancel the effect of the nice value.
   posix_spawnattr_setflags(&attributes,
@@ -108,6 +111,10 @@ Result<ChildProcess> start_child_process(const HostCommand& command,
 }
 
 int wait_for_exit(const ChildProcess& process) {
+  // The ID stays reserved until waitpid. A killed bubblewrap leaves such a waiting child.
+  siginfo_t exit_info{};
+  if (TEMP_FAILURE_RETRY(waitid(P_PID, process.process_id, &exit_info, WEXITED | WNOWAIT)) == 0)
+    kill(-process.process_id, SIGKILL);
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(process.process_id, &status, 0));
   return status;

@@ -30,7 +30,7 @@ Result<FileDescriptor> connect_socket(FileDescriptor& socket);
 Result<ChildProcess> start_child_process(const HostCommand& command,
                                          const std::filesystem::path& working_directory,
                                          std::span<const int> descriptors);
-// Returns the status of waitpid(2).
+// Returns the status of waitpid(2), and kills the rest of the process group.
 int wait_for_exit(const ChildProcess& process);
 // Completes a sentence, as "exited with code 1" does.
 std::string describe_exit(int wait_status, bool is_sandboxed);

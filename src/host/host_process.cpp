@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "common/host_cpu_time.h"
 #include "common/steady_time.h"
@@ -16,6 +19,7 @@ namespace parareal::host {
 namespace {
 
 constexpr double kExitTimeoutS = 5;
+constexpr int kTimeoutPollPeriodMs = 100;
 
 }  // namespace
 
@@ -27,6 +31,7 @@ Result<std::unique_ptr<HostProcess>> HostProcess::start(const ModelImage& image)
   std::unique_ptr<HostProcess> process(
       new HostProcess(*std::move(state_file), *std::move(transfer_file)));
   RETURN_IF_ERROR(process->start_child(image));
+  process->start_timeout("create_timeout_s", image.timeouts.create_timeout_s);
   return process;
 }
 
@@ -53,6 +58,8 @@ Result<void> HostProcess::start_child(const ModelImage& image) {
   Result<ChildProcess> child = start_child_process(*command, scratch_directory_, descriptors);
   RETURN_IF_ERROR(child);
   child_ = *std::move(child);
+  exit_descriptor_ =
+      FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, child_->process_id, 0)));
   fcntl(child_->output_pipe.get(), F_SETFL, O_NONBLOCK);
   is_sandboxed_ = image.isolation == pb::ISOLATION_NAMESPACE;
   return {};
@@ -64,9 +71,31 @@ HostProcess::~HostProcess() {
   if (!scratch_directory_.empty()) remove_scratch_directory(scratch_directory_);
 }
 
+void HostProcess::start_timeout(const char* key, double timeout_s) {
+  timeout_key_ = key;
+  timeout_s_ = timeout_s;
+  wait_time_s_ = 0;
+}
+
+bool HostProcess::wait_for_socket() {
+  if (timeout_s_ == 0) {
+    while (!poll_socket(/*timeout_ms=*/-1)) continue;
+    return true;
+  }
+  while (wait_time_s_ < timeout_s_) {
+    const double start_time_s = get_steady_time_s();
+    const bool is_readable = poll_socket(kTimeoutPollPeriodMs);
+    // Any excess is a suspension of this process.
+    wait_time_s_ += std::min(get_steady_time_s() - start_time_s, 1e-3 * kTimeoutPollPeriodMs);
+    if (is_readable) return true;
+  }
+  return false;
+}
+
 Result<Message> HostProcess::receive_message() {
   if (end_error_) return *end_error_;
-  while (!poll_socket(/*timeout_ms=*/-1)) continue;
+  if (!wait_for_socket())
+    return terminate(fmt::format("computed for longer than {}={}", timeout_key_, timeout_s_));
   std::optional<Message> message = host::receive_message(socket_.get());
   if (message) {
     host_cpu_time_s +=
@@ -105,9 +134,15 @@ Error HostProcess::terminate(std::string_view reason) {
 
 bool HostProcess::poll_socket(int timeout_ms) {
   std::array requests = {pollfd{socket_.get(), POLLIN, 0},
-                         pollfd{child_->output_pipe.get(), POLLIN, 0}};
+                         pollfd{child_->output_pipe.get(), POLLIN, 0},
+                         pollfd{exit_descriptor_.get(), POLLIN, 0}};
   if (poll(requests.data(), requests.size(), timeout_ms) <= 0) return false;
   if (requests[1].revents != 0) forward_output();
+  if (requests[2].revents != 0) {
+    // A child that waits for a killed bubblewrap would keep the socket open.
+    kill(-child_->process_id, SIGKILL);
+    exit_descriptor_ = FileDescriptor();
+  }
   return requests[0].revents != 0;
 }
 

@@ -20,6 +20,9 @@ class HostProcess {
   // Kills the host and removes its scratch directory, unless !is_own_child().
   ~HostProcess();
 
+  // The following waits may take `timeout_s` together, or any time with 0. `key` names it in
+  // errors.
+  void start_timeout(const char* key, double timeout_s);
   // Both fail with kModelFailure once the host has ended.
   Result<Message> receive_message();
   Result<Message> exchange_messages(const Message& message);
@@ -37,6 +40,8 @@ class HostProcess {
  private:
   HostProcess(FileDescriptor state_file, FileDescriptor transfer_file);
   Result<void> start_child(const ModelImage& image);
+  // Returns false after the timeout.
+  bool wait_for_socket();
   // Waits for output or a message, and returns whether the socket is readable. `timeout_ms` is as
   // in poll(2).
   bool poll_socket(int timeout_ms);
@@ -50,10 +55,14 @@ class HostProcess {
   SharedBuffer transfer_buffer_;
   FileDescriptor socket_;
   FileDescriptor lifetime_socket_;
+  FileDescriptor exit_descriptor_;  // Readable once the child has ended.
   std::filesystem::path scratch_directory_;
   std::optional<ChildProcess> child_;
   bool is_sandboxed_ = false;
   int64_t cpu_time_ns_ = 0;
+  const char* timeout_key_ = "";
+  double timeout_s_ = 0;
+  double wait_time_s_ = 0;
   std::optional<Error> end_error_;
 };
 

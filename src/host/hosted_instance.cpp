@@ -35,6 +35,11 @@ std::string format_declaration_hint(std::string_view name) {
 }
 
 int32_t HostedInstance::execute_call(const Message& call, const CallbackHandler& handle_callback) {
+  if (call.kind == MessageKind::kCreate) {
+    process_->start_timeout("create_timeout_s", image_.timeouts.create_timeout_s);
+  } else {
+    process_->start_timeout("solve_timeout_s", image_.timeouts.solve_timeout_s);
+  }
   bool has_read_input = false;
   Result<Message> message = process_->exchange_messages(call);
   while (message && message->kind != MessageKind::kReturn) {
@@ -123,11 +128,12 @@ int32_t HostedInstance::advance_by_steps(const PararealGang* gang, std::span<dou
 
 int32_t HostedInstance::create(const PararealConfig& config, PararealModelInfo& info) {
   config_ = config;
-  int32_t status = execute_call(
-      {MessageKind::kCreate,
-       {config.step_count, config.first_step_index, config.slots_per_solve, checks_arrays_ ? 1 : 0},
-       {config.tolerance}},
-      [&](const Message& request) { return answer_config_callback(config, request); });
+  int32_t status =
+      execute_call({MessageKind::kCreate,
+                    {config.step_count, config.first_step_index, config.slots_per_solve,
+                     checks_arrays_ ? 1 : 0, first_checked_step_index_},
+                    {config.tolerance}},
+                   [&](const Message& request) { return answer_config_callback(config, request); });
   if (status == 0 && !decode_model_info()) {
     process_->terminate("has invalid tiling.column_costs");
     status = kHostEndedStatus;

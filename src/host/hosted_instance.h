@@ -48,7 +48,10 @@ class HostedInstance final : public ProxyInstance {
   bool has_ended() const override { return process_->has_ended(); }
   Result<void> check_files() const override { return image_.check_files(); }
   void set_has_artificial_cost(bool has_cost) override { has_artificial_cost_ = has_cost; }
-  void set_checks_arrays(bool checks_arrays) override { checks_arrays_ = checks_arrays; }
+  void set_checks_arrays(bool checks_arrays, int64_t first_step_index) override {
+    checks_arrays_ = checks_arrays;
+    first_checked_step_index_ = first_step_index;
+  }
 
  private:
   // Returns the answer to a callback, or nothing if it is invalid during the call.
@@ -72,6 +75,7 @@ class HostedInstance final : public ProxyInstance {
   const std::unique_ptr<HostProcess> process_;
   GangRelay gang_relay_;
   bool checks_arrays_ = true;
+  int64_t first_checked_step_index_ = 0;
   bool has_artificial_cost_ = false;
   PararealConfig config_{};  // Only input_store and its functions stay valid.
   Message reply_;            // The kReturn of the last call.

@@ -125,6 +125,11 @@ std::string get_host_executable_path() {
   return fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
 }
 
+bool is_process_directory(const fs::path& path) {
+  return path.parent_path() == "/proc" &&
+         path.filename().string().find_first_not_of("0123456789") == std::string::npos;
+}
+
 // Root owns the kernel's settings and the modes of its files, which all mounts of /proc share. Only
 // the directories of the sandbox's own processes stay writable.
 Arguments list_read_only_proc_mounts() {
@@ -133,8 +138,7 @@ Arguments list_read_only_proc_mounts() {
   for (fs::directory_iterator entry("/proc", error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string path = entry->path();
-    if (entry->path().filename().string().find_first_not_of("0123456789") == std::string::npos)
-      continue;
+    if (is_process_directory(path)) continue;
     if (path == "/proc/locks") {  // The node's file would list other processes.
       append_arguments(arguments, {"--dev-bind", "/dev/null", path});
     } else if (!entry->is_symlink(error)) {
@@ -147,12 +151,37 @@ Arguments list_read_only_proc_mounts() {
   return arguments;
 }
 
+// Hides each entry under `directory` that only its owner may read, since the model's user maps to
+// root. The network's entries are the sandbox's own.
+void hide_private_entries(const fs::path& directory, Arguments& arguments) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const fs::path& path = entry->path();
+    std::error_code status_error;
+    const fs::file_status status = entry->symlink_status(status_error);
+    if (status_error || is_process_directory(path) || path == "/proc/sys/net") continue;
+    const bool is_private =
+        (status.permissions() & (fs::perms::owner_read | fs::perms::others_read)) ==
+        fs::perms::owner_read;
+    if (fs::is_directory(status) && is_private) {
+      append_arguments(arguments, {"--tmpfs", path, "--remount-ro", path});
+    } else if (fs::is_directory(status)) {
+      // Listing another file system, such as binfmt_misc, may trigger its mount.
+      if (path != "/proc/sys/fs/binfmt_misc") hide_private_entries(path, arguments);
+    } else if (is_private) {
+      append_arguments(arguments, {"--dev-bind", "/dev/null", path});
+    }
+  }
+}
+
 Arguments list_confined_sandbox_arguments() {
   Arguments arguments = list_sandbox_arguments();
   append_arguments(arguments, list_kernel_mounts());
   if (geteuid() == 0) {
     arguments.insert(arguments.begin(), {get_host_executable_path(), "confine"});
     append_arguments(arguments, list_read_only_proc_mounts());
+    hide_private_entries("/proc", arguments);
   }
   return arguments;
 }

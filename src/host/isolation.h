@@ -12,6 +12,14 @@
 
 namespace parareal {
 
+// The job keys of these names, for each call of a model. 0 is no limit, as in a worker, whose
+// daemon has the timers.
+struct ModelTimeouts {
+  double create_timeout_s = 0;
+  double solve_timeout_s = 0;
+  auto operator<=>(const ModelTimeouts&) const = default;
+};
+
 // An unpacked bundle, as a host needs it.
 struct ModelImage {
   std::string name;
@@ -26,6 +34,7 @@ struct ModelImage {
   pb::Isolation isolation = pb::ISOLATION_NAMESPACE;
   // Fails if a file differs from the bundle's. Must be thread-safe.
   std::function<Result<void>()> check_files = [] { return Result<void>(); };
+  ModelTimeouts timeouts{};
 };
 
 // What a host executes in place of loading the image's model.

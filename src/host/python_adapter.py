@@ -138,7 +138,7 @@ def map_values(descriptor: int, value_count: int) -> Values:
     return mapped_buffers[descriptor][:value_count]
 
 
-# SchemeParameters.checks_model_arrays of the only instance of this process.
+# Whether SchemeParameters.checks_model_arrays applies to the current call.
 checks_arrays = True
 
 
@@ -715,6 +715,7 @@ class ModelServer:
         texts = [name, str(self._model_class.version)]
         self._description = Message(Kind.MODEL_LOADED, [function_mask], texts=texts)
         self._instance: Instance | None = None
+        self._first_checked_step_index = 0
 
     def serve_calls(self) -> None:
         call = exchange_messages(self._description)
@@ -725,7 +726,8 @@ class ModelServer:
 
     def _create_instance(self, call: Message) -> Message:
         global checks_arrays
-        checks_arrays = bool(call.integers[3])
+        self._first_checked_step_index = call.integers[4]
+        checks_arrays = bool(call.integers[3]) and self._first_checked_step_index == 0
         try:
             self._instance = Instance(self._model_class, Config(call))
             return self._instance.describe_model()
@@ -735,7 +737,11 @@ class ModelServer:
             return Message(Kind.RETURN, [FAILED_STATUS])
 
     def _execute_call(self, call: Message) -> Message:
+        global checks_arrays
         assert self._instance is not None
+        if self._first_checked_step_index > 0:
+            is_fine = call.kind in (Kind.ADVANCE_FINE, Kind.ADVANCE_TILE)
+            checks_arrays = is_fine and call.integers[1] >= self._first_checked_step_index
         try:
             return Message(Kind.RETURN, [0], self._instance.execute_call(call))
         except SolveAbandoned:

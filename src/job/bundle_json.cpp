@@ -3,6 +3,11 @@
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
+namespace {
+
+constexpr size_t kMaxRunIdSizeBytes = 64;
+
+}  // namespace
 
 void read_model_bundle(JsonReader& parent, pb::ModelSpecification& model) {
   if (parent.get_value(kModelBundleKey) == nullptr) return;
@@ -16,6 +21,7 @@ void read_model_bundle(JsonReader& parent, pb::ModelSpecification& model) {
   bundle.set_digest(table.get_digest("sha256"));
   if (table.get_value("manifest_sha256") != nullptr)
     bundle.mutable_blobs()->mutable_root()->set_digest(table.get_digest("manifest_sha256"));
+  bundle.set_source_run_id(table.get_text("run_id", kMaxRunIdSizeBytes, ""));
   table.refuse_unread_keys();
 }
 
@@ -26,7 +32,9 @@ nlohmann::json format_model_bundle(const Digest& digest, const Digest& manifest_
 }
 
 nlohmann::json format_model_bundle(const pb::ModelBundle& bundle) {
-  return format_model_bundle(bundle.digest(), bundle.blobs().root().digest());
+  nlohmann::json table = format_model_bundle(bundle.digest(), bundle.blobs().root().digest());
+  if (!bundle.source_run_id().empty()) table["run_id"] = bundle.source_run_id();
+  return table;
 }
 
 nlohmann::json format_bundle_status(const pb::ModelBundle& bundle) {

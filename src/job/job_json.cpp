@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -177,6 +178,9 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   read_optional_keys(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
+  for (pb::ModelParameter& option : *problem.mutable_scheme_options()) {
+    if (option.key() == "method" && option.has_text()) boost::to_lower(*option.mutable_text());
+  }
   if (const json* output = job.get_value("output"); output != nullptr && *output != json(false)) {
     *problem.mutable_output_request() = read_output_request(job.get_object("output"));
   }

@@ -6,6 +6,7 @@
 
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/state_variables.h"
+#include "scheme/selection/scheme_parameters.h"
 
 namespace parareal::model_check {
 namespace {
@@ -19,7 +20,7 @@ struct CoarseSolve {
 // Includes the conversions to and from a reduced state.
 Result<CoarseSolve> solve_coarse(ModelInstance& model, int solver_index, const Sample& sample) {
   const auto start_time = std::chrono::steady_clock::now();
-  const bool is_reduced = model.get_info().coarse_solvers[solver_index].reduced_value_count > 0;
+  const bool is_reduced = model.get_reduced_value_count(solver_index) > 0;
   Result<State> state =
       is_reduced ? model.restrict_state(solver_index, sample.start_state) : sample.start_state;
   RETURN_IF_ERROR(state);
@@ -35,7 +36,7 @@ Result<CoarseSolve> solve_coarse(ModelInstance& model, int solver_index, const S
 Result<CoarseSolverReport> measure_solver(ModelInstance& model, const pb::Problem& problem,
                                           int solver_index, std::span<const Sample> samples,
                                           double slice_duration_s) {
-  CoarseSolverReport report{.name = model.get_info().coarse_solvers[solver_index].name};
+  CoarseSolverReport report{.name = list_solver_names(model.get_info())[solver_index]};
   const auto sample_count = static_cast<double>(samples.size());
   for (const Sample& sample : samples) {
     const Result<CoarseSolve> first = solve_coarse(model, solver_index, sample);
@@ -68,7 +69,8 @@ CoarseFinding check_coarse_solvers(ModelInstance& model, const pb::Problem& prob
   constexpr const char* kName = "coarse_solvers";
   CoarseFinding result{{kName, Verdict::kPassed, "each is finite and repeatable"}, {}};
   const int solver_count = model.get_info().coarse_solver_count;
-  if (solver_count == 0) result.finding = {kName, Verdict::kSkipped, "the model has none"};
+  if (model.get_coarse_solver_count() == 0)
+    result.finding = {kName, Verdict::kSkipped, "the model has none"};
   for (int solver_index = 0; solver_index < solver_count; ++solver_index) {
     Result<CoarseSolverReport> report =
         measure_solver(model, problem, solver_index, samples, slice_duration_s);
@@ -77,6 +79,12 @@ CoarseFinding check_coarse_solvers(ModelInstance& model, const pb::Problem& prob
     } else {
       result.finding = {kName, Verdict::kFailed, report.error().message};
     }
+  }
+  // The job's scheme does without an accuracy level that rejects its arguments.
+  for (int index = solver_count; index < model.get_coarse_solver_count(); ++index) {
+    const auto report = measure_solver(model, problem, index, samples, slice_duration_s);
+    if (!report && !model.is_last_call_rejected())
+      result.finding = {kName, Verdict::kFailed, report.error().message};
   }
   return result;
 }

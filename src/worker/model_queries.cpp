@@ -152,7 +152,7 @@ ProblemCompleter::ProblemCompleter(asio::any_io_executor executor, const BlobSto
 void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback callback,
                                         const std::string& path_prefix) {
   if (std::ssize(queued_submissions_) >= kMaxStartedRunCount) {
-    return callback(make_error(ErrorCode::kResourceExhausted,
+    return callback(make_error(ErrorCode::kUnavailable,
                                "{} jobs are waiting for validation on this node; retry later",
                                queued_submissions_.size()));
   }

@@ -13,6 +13,9 @@ namespace {
 
 namespace asio = boost::asio;
 
+// The repetitions of a sample count towards solve_timeout_s.
+constexpr double kRepetitionTimeoutFraction = 0.1;
+
 bool is_valid_task_response(const pb::WorkerResponse& response) {
   return response.output_checksums_size() == response.result().outputs_size() &&
          std::isfinite(response.result().work()) &&
@@ -124,6 +127,11 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   task->worker = *worker;
   choose_output_path(*task, description);
   request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
+  if (description.needs_new_process()) {
+    const double timeout_s = task->job->solve_timeout_s();
+    request.mutable_run_task()->set_max_repetition_s(
+        timeout_s > 0 ? kRepetitionTimeoutFraction * timeout_s : HUGE_VAL);
+  }
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
   const auto start_timeout = [weak_task = std::weak_ptr(task)](int slice_count) {

@@ -13,8 +13,10 @@
 
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
+#include "common/steady_time.h"
 #include "common/utf8.h"
 #include "host/scratch_directory.h"
+#include "scheme/model/sample_repetition.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
@@ -144,6 +146,7 @@ class WorkerServer {
 
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
+    const double start_time_s = get_steady_time_s();
     problem_ = request.problem();
     const auto model = load_model(problem_.model());
     RETURN_IF_ERROR(model);
@@ -155,6 +158,7 @@ class WorkerServer {
         **model, problem_, {inputs->arrays, std::bind_front(&InputFiles::read_part, files)},
         std::bind_front(&InputFiles::read_input, files));
     RETURN_IF_ERROR(verify_inputs(*inputs));
+    creation_time_s_ = get_steady_time_s() - start_time_s;
     return instance;
   }
 
@@ -213,6 +217,20 @@ class WorkerServer {
     return {};
   }
 
+  void repeat_sample(const pb::WorkerRequest::RunTask& request, std::span<const double> start_state,
+                     double solve_time_s, pb::TaskResult& result) {
+    const auto replace_instance = [this]() -> ModelInstance* {
+      model_->reset();  // Two instances may not fit in memory.
+      model_ = create_model(creation_request_);
+      return model_ ? model_->get() : nullptr;
+    };
+    const pb::Problem problem = problem_;
+    const int64_t step_count = find_process_dependence(
+        **model_, problem, request.task(), start_state,
+        {solve_time_s, creation_time_s_, request.max_repetition_s(), replace_instance});
+    if (step_count > 0) result.add_scalars(static_cast<double>(step_count));
+  }
+
   Result<void> run_task(const pb::WorkerRequest::RunTask& request, pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
     // A fine solve depends only on the model's version, which ModelInstance::create has checked.
@@ -232,8 +250,11 @@ class WorkerServer {
     TaskOutput output = execute_task(**model_, problem_, request.task(), inputs->arrays);
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
     response.set_cpu_time_s(measure_process_tree().cpu_time_s - start_cpu_time_s);
+    if (request.max_repetition_s() > 0 && !output.result.sample_digest().empty() && output.validity)
+      repeat_sample(request, inputs->arrays.front(), response.wall_time_s(), output.result);
     RETURN_IF_ERROR(verify_inputs(*inputs));
     RETURN_IF_ERROR(output.validity);
+    RETURN_IF_ERROR(model_);
 
     for (int index = 0; index < std::ssize(output.arrays); ++index) {
       const auto checksum = write_blob_file(get_output_path(request.output_path_prefix(), index),
@@ -251,6 +272,7 @@ class WorkerServer {
   pb::WorkerRequest::CreateModel creation_request_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
+  double creation_time_s_ = 0;
   GangRoles gang_roles_;
 };
 

@@ -114,10 +114,22 @@ def test_stored_run_without_the_checks_gets_the_arrays_of_its_release(
     server = adapter.ModelServer.__new__(adapter.ModelServer)
     server._model_class = None
     adapter.Instance = mock.Mock()
-    server._create_instance(adapter.Message(adapter.Kind.CREATE, [8, 0, 1, checks_arrays], [0]))
+    server._create_instance(adapter.Message(adapter.Kind.CREATE, [8, 0, 1, checks_arrays, 0], [0]))
     rain = adapter.InputRecords("rain", [5])
     rain._read_records = lambda first_index, count: np.arange(first_index, first_index + count)
     with pytest.raises(IndexError) if checks_arrays else contextlib.nullcontext():
         assert rain[3:64].tolist() == [3, 4]
     with pytest.raises(ValueError, match="masked") if checks_arrays else contextlib.nullcontext():
         assert adapter.convert_array(MASKED_VALUES, "heat").tolist() == [1, 2]
+
+
+def test_retry_checks_only_the_fine_solves_after_its_imported_slices(adapter: ModuleType) -> None:
+    server = adapter.ModelServer.__new__(adapter.ModelServer)
+    server._model_class = None
+    adapter.Instance = mock.Mock()
+    server._create_instance(adapter.Message(adapter.Kind.CREATE, [8, 0, 1, True, 4], [0]))
+    assert not adapter.checks_arrays
+    fine, coarse = adapter.Kind.ADVANCE_FINE, adapter.Kind.ADVANCE_COARSE
+    for kind, step_index, is_checked in [(fine, 4, True), (fine, 2, False), (coarse, 6, False)]:
+        server._execute_call(adapter.Message(kind, [0, step_index, 2]))
+        assert adapter.checks_arrays == is_checked

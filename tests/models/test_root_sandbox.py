@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from support.command_models import COUNTER_SCRIPT, write_counter_job
-from support.harness import BINARY_DIRECTORY
+from support.harness import BINARY_DIRECTORY, Client
 from support.isolation import ISOLATED_ENVIRONMENT, requires_namespaces
 from support.model_builders import declare_files
 
@@ -44,3 +44,16 @@ def test_model_cannot_change_devices_or_kernel_files(tmp_path: Path) -> None:
     environment = os.environ | ISOLATED_ENVIRONMENT
     output = subprocess.check_output([*command, script, directory, *serial], env=environment)
     assert output == b"666\n"
+
+
+@requires_namespaces
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root owns the files of /proc")
+def test_model_sees_no_file_that_only_root_may_read(tmp_path: Path) -> None:
+    """The model only lists modes."""
+    search = "find /proc/[!0-9]* -path /proc/sys/net -prune -o -perm -u+r ! -perm -o+r -print"
+    script = COUNTER_SCRIPT.replace("echo $sum > sum_", f"{search} > sum_")
+    job_path = write_counter_job(tmp_path / "job.toml", script=script, slices=1)
+    declare_files(tmp_path / "counter", "command", programs=["find"])
+    client = Client(environment=ISOLATED_ENVIRONMENT)
+    client.run("serial", job_path, "--output", tmp_path / "result")
+    assert (tmp_path / "result/slice_00000/outputs/sum_1.txt").read_text() == ""

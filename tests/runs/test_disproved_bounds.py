@@ -1,12 +1,15 @@
 """No command certifies a bound that a probe has contradicted, or that none has tested."""
 
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import netCDF4
 import pytest
 from support.harness import Cluster, write_job
+from support.stores import configure_stores
+from support.zarr_results import open_zarr
 
 NO_BOUND = sys.float_info.max
 # It declares L = 1, which is false from growth_step on.
@@ -113,6 +116,36 @@ def test_failure_withdraws_the_bounds_of_its_run_its_retry_and_its_continuation(
     continue_active_run(retry["run_id"])
     cluster.run("cancel", retry["run_id"])
     assert_bounds_are_withdrawn(cluster, retry["run_id"], tmp_path)
+
+
+def start_held_run(cluster: Cluster, directory: Path) -> str:
+    """Returns a run with at least two saved slices, which fails once it is released."""
+    cost = {"mode": "sleep", "step_cost_us": 3000}
+    scheme = {"method": "windowed", "initial_window": 2, "window": 2}
+    run_id: str = cluster.submit(write_first_job(directory, 1200, cost=cost, scheme=scheme))
+    cluster.wait_for_slices(run_id, 2)
+    cluster.run("hold", run_id)
+    return run_id
+
+
+def test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    store_directory = tmp_path / "store"  # The store is unavailable until it is created.
+    cluster = configure_stores(start_cluster(3), archive={"directory": str(store_directory)})
+    first_id = start_held_run(cluster, tmp_path)
+    ensemble = {"perturbation": {"count": 2, "amplitude": 0.01}}
+    source = {"run": first_id, "slice": 1}
+    job_path = write_continuation(tmp_path, source, ensemble=ensemble, deliver_to="archive")
+    run_ids = cluster.run("submit", job_path).stdout.split()
+    cluster.run("wait", *run_ids)
+    cluster.run("release", first_id)
+    cluster.wait_for_state(first_id, "failed")
+    cluster.run("delete", first_id)
+    store_directory.mkdir()
+    status = cluster.read_json("wait", run_ids[0], "--delivered")
+    assert status["error_bound"] == NO_BOUND
+    assert open_zarr(status["delivery"]["url"]).attrs["error_bound"] == NO_BOUND
 
 
 @pytest.mark.parametrize("bound", ["np.inf", "1e300"])

@@ -56,6 +56,12 @@ def test_unfinished_run_waits_for_a_model_that_reproduces_its_last_slice(source,
         assert later_status["bundle_sha256"] == status["bundle_sha256"]
 
 
+def test_retry_without_a_model_names_the_remedy(source, tmp_path):
+    run_id = RUNS["python-data-failed"]["status"]["run_id"]
+    with start_stored_cluster(tmp_path) as cluster:
+        assert f"model attach {run_id}" in cluster.run("retry", run_id, exit_code=2).stderr
+
+
 def test_complete_run_needs_its_model_to_be_labelled_or_recomputed(source, tmp_path):
     run = RUNS["plugin-data-means-complete"]
     run_id = run["status"]["run_id"]

@@ -87,6 +87,7 @@ struct ModelCheckCommand {
   }
 
   Result<ExitCode> execute() {
+    enable_model_timeouts();
     Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
     const Result<bool> is_passed =

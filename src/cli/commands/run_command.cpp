@@ -8,6 +8,7 @@
 #include "cli/commands/run_report.h"
 #include "cli/jobs/continuation.h"
 #include "cli/jobs/job_file.h"
+#include "cli/jobs/job_model.h"
 #include "cli/jobs/submission.h"
 #include "cli/results/fetch.h"
 #include "cli/results/local_solve.h"
@@ -73,6 +74,7 @@ struct RunCommand {
   }
 
   Result<ExitCode> execute() {
+    if (is_in_process) enable_model_timeouts();
     const Result<std::vector<LoadedJob>> jobs =
         read_job_files(job_paths, connection, member_selection, /*request_id=*/"", is_in_process);
     RETURN_IF_ERROR(jobs);

@@ -1,6 +1,7 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/jobs/job_file.h"
+#include "cli/jobs/job_model.h"
 #include "cli/results/local_solve.h"
 #include "cli/support/console.h"
 
@@ -21,6 +22,7 @@ struct SerialCommand {
   }
 
   Result<ExitCode> execute() {
+    enable_model_timeouts();
     Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
     RETURN_IF_ERROR(output_options.require_destination());

@@ -50,6 +50,7 @@ Result<Continuation> load_restart_file(const std::filesystem::path& path) {
   start.step_index = restart->step_index;
   start.state = std::move(restart->values);
   start.earlier_job = LoadedJob{path.string(), std::move(restart->job), {}, {}};
+  start.earlier_job->bundle_run_id = restart->run_id;
   start.error_bound = restart->error_bound;
   return start;
 }
@@ -74,6 +75,7 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
   Continuation start;
   start.step_index = problem.first_step_index() + problem.step_count();
   start.earlier_job = *earlier_job;
+  if (source.starts_new_chain) start.earlier_job->bundle_run_id = run.get_id();
   revert_to_given_keys(start.earlier_job->job);
   if (needs_final_state) return start;
 

@@ -196,7 +196,12 @@ Result<void> choose_model_bundle(const json& given_document, json& document,
   const Result<bool> allows_job_code = find_validating_nodes(job);
   RETURN_IF_ERROR(allows_job_code);
   // A node then needs only the digest, to compare it with its registered model's.
-  if (!*allows_job_code) job.packed_bundle.reset();
+  if (*allows_job_code) return {};
+  job.packed_bundle.reset();
+  if (earlier_job && !earlier_job->bundle_run_id.empty() && has_earlier_bundle &&
+      document[kModelBundleKey].is_object()) {
+    document[kModelBundleKey].emplace("run_id", earlier_job->bundle_run_id);
+  }
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include "cli/jobs/job_bundle.h"
 #include "cli/support/local_isolation.h"
 #include "common/cpu_class.h"
+#include "common/limits.h"
 #include "scheme/selection/model_id.h"
 #include "worker/loader/built_in_model.h"
 #include "worker/loader/model_loader.h"
@@ -18,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string model_option;
+bool has_model_timeouts = false;
 
 // Returns null if the bundle must be downloaded from job.part_source.
 Result<std::shared_ptr<const PackedBundle>> find_local_bundle(const LoadedJob& job) {
@@ -92,13 +94,26 @@ void add_model_option(Command& command) {
                      "File or directory of the model, for a run that is stored without one");
 }
 
+void enable_model_timeouts() { has_model_timeouts = true; }
+
+ModelTimeouts get_model_timeouts(const LoadedJob& job) {
+  if (!has_model_timeouts) return {};
+  const double create_timeout_s = job.job.create_timeout_s();
+  return {create_timeout_s > 0 ? create_timeout_s : kDefaultCreateTimeoutS,
+          job.job.solve_timeout_s()};
+}
+
 Result<const PararealModel*> load_job_model(const LoadedJob& job) {
   if (has_proved_model(job.get_problem())) return &get_built_in_model();
   if (has_command_model(job.get_problem()))
     return make_error(
         ErrorCode::kInvalidArgument,
         "this operation needs the arrays of a model, which a job with model.command lacks");
-  return unpack_and_load_model(job, load_bundled_model);
+  return unpack_and_load_model(
+      job, [&job](const pb::ModelSpecification& model, const fs::path& cache_directory,
+                  pb::Isolation isolation) {
+        return load_bundled_model(model, cache_directory, isolation, get_model_timeouts(job));
+      });
 }
 
 Result<ModelImage> load_job_image(const LoadedJob& job) {

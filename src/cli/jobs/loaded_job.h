@@ -53,6 +53,8 @@ struct LoadedJob {
   nlohmann::json input_report = nlohmann::json::object();
   // The blobs of the job's bundle. Null if only the cluster has them, or if it accepts no job code.
   std::shared_ptr<const PackedBundle> packed_bundle{};
+  // Of an earlier job that is no predecessor: the run from which a node can take its bundle.
+  std::string bundle_run_id{};
   // If set, that cluster validates a plug-in's job, so that this host runs none of its code.
   Connection* validating_cluster = nullptr;
   // Of the nodes with allow_job_code, unless all have it.

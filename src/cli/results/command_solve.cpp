@@ -1,9 +1,13 @@
 #include "cli/results/command_solve.h"
 
+#include <limits>
+#include <memory>
+
 #include "cli/jobs/command_job.h"
 #include "cli/jobs/job_model.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "common/steady_time.h"
 #include "job/bundle_json.h"
 #include "result/command_result.h"
 
@@ -13,7 +17,19 @@ Result<CommandSolver> create_command_solver(LoadedJob job) {
   RETURN_IF_ERROR(assign_local_cpu_class(job));
   const Result<ModelImage> image = load_job_image(job);
   RETURN_IF_ERROR(image);
-  return CommandSolver(*image, job.get_problem(), check_interrupt);
+  const double timeout_s = get_model_timeouts(job).solve_timeout_s;
+  if (timeout_s == 0) return CommandSolver(*image, job.get_problem(), check_interrupt);
+  // As on a node, each launch has the timeout once for each slice that it overlaps.
+  const auto deadline_s = std::make_shared<double>(std::numeric_limits<double>::infinity());
+  CommandSolver solver(*image, job.get_problem(), [timeout_s, deadline_s]() -> Result<void> {
+    if (get_steady_time_s() < *deadline_s) return check_interrupt();
+    return make_error(ErrorCode::kModelFailure,
+                      "the command computed for longer than solve_timeout_s={}", timeout_s);
+  });
+  solver.set_launch_observer([timeout_s, deadline_s](int slice_count) {
+    *deadline_s = get_steady_time_s() + timeout_s * slice_count;
+  });
+  return solver;
 }
 
 Result<SolvedSlice> solve_command_slice(const CommandSolver& solver, const pb::Problem& problem,

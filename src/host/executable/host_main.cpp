@@ -130,6 +130,7 @@ int run_host(char** arguments) {
     return EXIT_FAILURE;
   }
   if (model_id == 0) {
+    sigaddset(&child_signal, SIGHUP);  // The service has blocked it.
     sigprocmask(SIG_UNBLOCK, &child_signal, nullptr);
     close(kLifetimeDescriptor);
     return run_model(arguments);

@@ -49,6 +49,7 @@ inline pb::ClientResponse make_deleted_run_response(const pb::RunSummary& tombst
       make_error(ErrorCode::kNotFound, "run_id={} was deleted", tombstone.run_id()));
   response.set_is_run_deleted(true);
   response.set_deleted_import_id(tombstone.deleted_import_id());
+  response.set_disproving_failure_code(tombstone.disproving_failure_code());
   return response;
 }
 

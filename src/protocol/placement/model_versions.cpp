@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/failure.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/placement.h"
 #include "scheme/selection/scheme_parameters.h"
 
@@ -48,6 +49,37 @@ std::optional<pb::Failure> find_version_failure(const Membership& membership,
       fmt::format("the run needs model_id={}, but the nodes have {}; submit the job "
                   "again with a new request ID",
                   required_id, other_id));
+}
+
+Result<void> adapt_retried_bundle(const Membership& membership, const std::string& run_id,
+                                  pb::Problem& problem) {
+  if (awaits_model(membership, problem)) {
+    return make_error(ErrorCode::kConflict,
+                      "run_id={0} was stored without its model; give it that with `parareal model "
+                      "attach {0} PATH` before a retry",
+                      run_id);
+  }
+  if (!problem.model().has_bundle()) return {};
+  const auto has_solver = [&](const pb::Problem& candidate) {
+    return std::ranges::any_of(membership.get_nodes(), [&](const pb::Member* member) {
+      return member->process().solve_slot_count() > 0 &&
+             has_model(*member, get_model_id(candidate));
+    });
+  };
+  if (has_solver(problem)) return {};
+  pb::Problem candidate = problem;
+  candidate.mutable_model()->mutable_bundle()->set_isolation(
+      problem.model().bundle().isolation() == pb::ISOLATION_NONE ? pb::ISOLATION_NAMESPACE
+                                                                 : pb::ISOLATION_NONE);
+  if (has_solver(candidate)) {
+    problem = std::move(candidate);
+  } else if (!expects_compute_nodes(membership)) {
+    return make_error(ErrorCode::kConflict,
+                      "no node with solve slots accepts the model of run_id={}, which needs {}; "
+                      "check the nodes' allow_job_code and isolation",
+                      run_id, get_bundle_runtime(problem));
+  }
+  return {};
 }
 
 }  // namespace parareal

@@ -4,10 +4,12 @@
 #include <set>
 #include <string>
 
+#include "common/limits.h"
 #include "protocol/placement/cpu_classes.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/model/state_description.h"
 #include "scheme/output/interval.h"
+#include "scheme/problem/command_defaults.h"
 #include "scheme/problem/ocean_defaults.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/selection/model_id.h"
@@ -46,6 +48,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_inherits_model_keys();
   copy.clear_given_keys();
   copy.clear_unfinished_ancestors();
+  copy.clear_lists_ancestors();
   copy.clear_is_sampling_explicit();
   copy.clear_state_description();
   copy.clear_model_description();
@@ -56,6 +59,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_ensemble();
   copy.clear_has_other_initial_state();
   copy.clear_replaced_state_digest();
+  if (copy.keep_every_slices() == 1) copy.clear_keep_every_slices();
+  if (copy.create_timeout_s() == kDefaultCreateTimeoutS) copy.clear_create_timeout_s();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
   problem.set_step_count(original.step_count());
@@ -79,6 +84,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
     if (!ignored_keys.contains(parameter.key())) *model.add_parameters() = parameter;
   }
   normalize_ocean_keys(problem);
+  normalize_command_keys(problem);
   return copy.SerializeAsString();
 }
 

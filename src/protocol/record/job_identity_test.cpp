@@ -26,6 +26,20 @@ TEST(JobIdentityTest, StoredDefaultOfKeyWithSeveralDefaultsIsIgnored) {
   EXPECT_FALSE(is_same_job(submission, stored_job));
 }
 
+TEST(JobIdentityTest, StatedDefaultsGiveTheSameJob) {
+  pb::Job omitting_job;
+  omitting_job.mutable_problem()->mutable_model()->mutable_command()->add_state()->set_write(
+      "a.nc");
+  pb::ClientRequest::Submit submission;
+  pb::Job& job = *submission.mutable_job() = omitting_job;
+  job.set_keep_every_slices(1);
+  job.set_create_timeout_s(600);
+  job.mutable_problem()->mutable_model()->mutable_command()->mutable_state(0)->set_read("a.nc");
+  EXPECT_TRUE(is_same_job(submission, omitting_job));
+  job.set_keep_every_slices(2);
+  EXPECT_FALSE(is_same_job(submission, omitting_job));
+}
+
 TEST(JobIdentityTest, AddedParameterIsIgnoredOnlyWithItsDefault) {
   pb::Job stored_job;
   pb::ClientRequest::Submit submission;

@@ -11,6 +11,7 @@
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/record/thinning_decision.h"
+#include "scheme/certificate/disproof.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -166,10 +167,18 @@ bool has_control_values(const pb::Register& value, const pb::RunControl& change)
          merged.SerializeAsString() == control.SerializeAsString();
 }
 
+// A retry repeats the computation that has failed, so only its completion clears the doubt.
+std::string get_disproving_failure_code(const pb::Register& value) {
+  if (disproves_bound(value.failure().code(), /*error_bound=*/1)) return value.failure().code();
+  if (value.summary().state() == pb::RUN_STATE_COMPLETE) return "";
+  return value.definition().job().retry_source().disproving_failure_code();
+}
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   if (value.summary().is_deleted()) return false;
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);
   value.mutable_summary()->set_is_deleted(true);
+  value.mutable_summary()->set_disproving_failure_code(get_disproving_failure_code(value));
   const pb::DataSet& data_set = value.definition().data_set();
   value.mutable_summary()->set_deleted_import_id(data_set.has_access_token()
                                                      ? compute_import_id(data_set.access_token())

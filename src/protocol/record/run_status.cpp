@@ -13,8 +13,8 @@
 #include "protocol/placement/placement.h"
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/reconfiguration.h"
+#include "protocol/record/register_changes.h"
 #include "protocol/slices/slice_replicator.h"
-#include "scheme/certificate/disproof.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 
@@ -137,13 +137,20 @@ void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
   status.mutable_total_error_bounds()->Assign(bounds.end() - status.slices_size(), bounds.end());
 }
 
-// A retry repeats the computation that has failed, so only its completion clears the doubt.
-void add_disproving_failure(const pb::Job& job, pb::RunStatus& status) {
+// A job that lists no ancestors may rest on any slice of its predecessor or of its retry source.
+void add_unfinished_ancestors(const pb::Job& job, pb::RunStatus& status) {
   *status.mutable_unfinished_ancestors() = job.unfinished_ancestors();
-  if (disproves_bound(status.failure().code(), /*error_bound=*/1)) {
-    status.set_disproving_failure_code(status.failure().code());
-  } else if (status.state() != pb::RUN_STATE_COMPLETE) {
-    status.set_disproving_failure_code(job.retry_source().disproving_failure_code());
+  if (job.lists_ancestors()) return;
+  if (!job.predecessor_run_id().empty() && !job.awaits_predecessor()) {
+    pb::UnfinishedAncestor& predecessor = *status.add_unfinished_ancestors();
+    predecessor.set_run_id(job.predecessor_run_id());
+    predecessor.set_error_bound(job.has_inherited_error_bound() ? job.inherited_error_bound() : 1);
+  }
+  if (job.has_retry_source() && status.state() != pb::RUN_STATE_COMPLETE) {
+    pb::UnfinishedAncestor& source = *status.add_unfinished_ancestors();
+    source.set_run_id(job.retry_source().run_id());
+    source.set_error_bound(1);
+    source.set_is_retry_source(true);
   }
 }
 
@@ -205,7 +212,8 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   }
   status.set_node_reference_count(reference_count);
   add_inherited_error(state, status);
-  add_disproving_failure(state.get_job(), status);
+  add_unfinished_ancestors(state.get_job(), status);
+  status.set_disproving_failure_code(get_disproving_failure_code(state.get_register()));
   if (step_count > 0) status.set_work_ratio(work / step_count);
   return status;
 }

@@ -230,6 +230,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
   summary.clear_is_deleted();
   summary.clear_deleted_submitted_at_ms();
   summary.clear_deleted_import_id();
+  summary.clear_disproving_failure_code();
   const int reported_count = merge_slices(evidence, views, kept_views, all_evidence, run);
 
   Views same_views;

@@ -9,6 +9,7 @@
 #include "protocol/placement/model_versions.h"
 #include "protocol/requests/data_set_replacement.h"
 #include "protocol/runs/run_directory.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
@@ -46,6 +47,7 @@ pb::Job make_retry_job(const pb::RunStatus& source) {
   const bool is_duplicate = disproving_code == make_duplicate_run_failure().code();
   retry.set_disproving_failure_code(is_duplicate ? "" : disproving_code);
   retry.set_retry_count(retry.retry_count() + 1);
+  enable_array_checks(retry.reused_slice_count(), *job.mutable_problem());
   return job;
 }
 
@@ -129,6 +131,10 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
       return refuse_request(make_error(ErrorCode::kConflict, "run_id={} cannot be retried: {}",
                                        source.run_id(), failure->message()));
     }
+    if (const auto adapted =
+            adapt_retried_bundle(membership_, source.run_id(), *job_.mutable_problem());
+        !adapted)
+      return refuse_request(adapted.error());
     if (!job_.awaits_predecessor()) return gather_inputs();
     if (!request_.predecessor_run_id().empty())
       job_.set_predecessor_run_id(request_.predecessor_run_id());
@@ -220,6 +226,17 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
 };
 
 }  // namespace
+
+void enable_array_checks(int reused_slice_count, pb::Problem& problem) {
+  if (!problem.model().has_bundle() || problem.model().has_command()) return;
+  pb::SchemeParameters& scheme = *problem.mutable_scheme();
+  if (reused_slice_count == 0) {
+    scheme.clear_first_checked_step_index();
+  } else if (!scheme.checks_model_arrays()) {
+    scheme.set_first_checked_step_index(get_end_step_index(problem, reused_slice_count - 1));
+  }
+  scheme.set_checks_model_arrays(true);
+}
 
 Result<void> check_reserved_id(const std::string& request_id, const std::string& retried_run_id) {
   const std::string prefix = format_retry_request_id("");

@@ -15,6 +15,10 @@ using RequestSender =
 void retry_run(NodeContext& context, RequestSender send_request,
                const pb::ClientRequest::RetryRun& request, ResponseHandler handler);
 
+// Enables SchemeParameters.checks_model_arrays for the slices that a retry solves. Those that it
+// imports must stay recomputable as they were solved.
+void enable_array_checks(int reused_slice_count, pb::Problem& problem);
+
 // Refuses the default request ID of another run's retry, which that run's continuations follow.
 // `retried_run_id` is empty for a submission.
 Result<void> check_reserved_id(const std::string& request_id, const std::string& retried_run_id);

@@ -25,8 +25,8 @@ std::optional<pb::Failure> find_sample_failure(const pb::Problem& problem, const
   if (tasks.empty()) return std::nullopt;
   const pb::TaskResult* first = log.find_result(get_task_key(tasks.front()));
   const pb::TaskResult* second = log.find_result(get_task_key(tasks.back()));
-  if (!first || !second || first->sample_digest() == second->sample_digest()) return std::nullopt;
-  return make_sample_failure(problem, tasks.front());
+  if (!first || !second) return std::nullopt;
+  return compare_sample_results(problem, tasks.front(), *first, *second);
 }
 
 }  // namespace parareal

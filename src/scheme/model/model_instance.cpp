@@ -215,7 +215,11 @@ Result<void> resolve_slots_per_solve(const pb::Problem& problem, PararealModelIn
     return make_error(ErrorCode::kModelFailure, "model {} has slots_per_solve={}; expected >= 0",
                       problem.model().name(), info.slots_per_solve);
   }
-  if (info.slots_per_solve == 0) info.slots_per_solve = problem.slots_per_solve();
+  if (info.slots_per_solve == 0) {
+    // The default has one form, on which the problem's digest depends.
+    if (problem.slots_per_solve() > 1) info.slots_per_solve = problem.slots_per_solve();
+    return {};
+  }
   if (problem.slots_per_solve() == 0 || problem.slots_per_solve() == info.slots_per_solve)
     return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -312,8 +316,9 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(const PararealModel
     RETURN_IF_ERROR(proxy_instance);
     instance->proxy_instance_ = *std::move(proxy_instance);
     instance->instance_ = instance->proxy_instance_.get();
-    instance->proxy_instance_->set_checks_arrays(!problem.has_scheme() ||
-                                                 problem.scheme().checks_model_arrays());
+    instance->proxy_instance_->set_checks_arrays(
+        !problem.has_scheme() || problem.scheme().checks_model_arrays(),
+        problem.scheme().first_checked_step_index());
     if (std::ranges::count(problem.model().parameters(), kDataFilesDigestKey,
                            &pb::ModelParameter::key) > 0)
       instance->reader_.get_text(kDataFilesDigestKey, "");
@@ -452,6 +457,7 @@ Result<void> ModelInstance::accept_initial_state(const PararealArray& state) {
 
 Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name,
                                          std::span<const double> output) {
+  is_last_call_rejected_ = false;
   if (const Result<void> reads = input_store_.finish_call(); !reads) {
     has_failed_call_ = true;
     if (!fault_) fault_ = reads.error();
@@ -462,6 +468,7 @@ Result<void> ModelInstance::check_status(int32_t status, std::string_view functi
     return {};
   }
   has_failed_call_ = true;
+  is_last_call_rejected_ = status == PARAREAL_REJECTED;
   if (!proxy_instance_) {
     return make_error(ErrorCode::kModelFailure, "{} of model {} returned status={}", function_name,
                       model_.name, status);

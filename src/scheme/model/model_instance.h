@@ -112,6 +112,8 @@ class ModelInstance {
 
   // Whether a function of the model has ever returned a failure status.
   bool has_failed_call() const { return has_failed_call_; }
+  // Whether the latest call has returned PARAREAL_REJECTED.
+  bool is_last_call_rejected() const { return is_last_call_rejected_; }
   const PararealModel& get_model() const { return model_; }
   // The values in effect, defaults included, sorted by key.
   ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
@@ -144,6 +146,7 @@ class ModelInstance {
   void* instance_ = nullptr;
   bool is_created_ = false;
   bool has_failed_call_ = false;
+  bool is_last_call_rejected_ = false;
 };
 
 }  // namespace parareal

@@ -31,8 +31,8 @@ class ProxyInstance {
   virtual Result<void> check_files() const = 0;
   // Without it, the model need not wait for PararealGang::report_work.
   virtual void set_has_artificial_cost(bool has_cost) = 0;
-  // Sets SchemeParameters.checks_model_arrays, before `create`.
-  virtual void set_checks_arrays(bool checks_arrays) = 0;
+  // Sets SchemeParameters.checks_model_arrays and first_checked_step_index, before `create`.
+  virtual void set_checks_arrays(bool checks_arrays, int64_t first_step_index) = 0;
 };
 
 class ModelProxy : public PararealModel {

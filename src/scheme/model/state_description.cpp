@@ -66,19 +66,6 @@ bool has_moved_coordinate(const pb::StateDescription& left, const pb::StateDescr
   });
 }
 
-// Only a coordinate that float32 does not resolve needs one.
-void add_coordinate_range(const ModelField& field, pb::StateDescription& description) {
-  if (field.role != PARAREAL_FIELD_COORDINATE || field.values.empty()) return;
-  const double spacing = compute_min_spacing(field.values);
-  const double magnitude = std::max(std::abs(field.values.front()), std::abs(field.values.back()));
-  if (!(magnitude * std::numeric_limits<float>::epsilon() > kMaxCoordinateError * spacing)) return;
-  pb::CoordinateRange& range = *description.add_coordinate_ranges();
-  range.set_name(field.name);
-  range.set_first_value(field.values.front());
-  range.set_last_value(field.values.back());
-  range.set_min_spacing(spacing);
-}
-
 const char* find_layout_difference(const pb::StateDescription& left,
                                    const pb::StateDescription& right) {
   if (is_known_difference(left.shape_digest(), right.shape_digest())) return "shape of the state";
@@ -119,6 +106,18 @@ std::vector<int64_t> get_state_shape(std::span<const ModelField> fields) {
     shape.insert(shape.begin(), std::ssize(variables));
   }
   return shape;
+}
+
+void add_coordinate_range(const ModelField& field, pb::StateDescription& description) {
+  if (field.role != PARAREAL_FIELD_COORDINATE || field.values.empty()) return;
+  const double spacing = compute_min_spacing(field.values);
+  const double magnitude = std::max(std::abs(field.values.front()), std::abs(field.values.back()));
+  if (!(magnitude * std::numeric_limits<float>::epsilon() > kMaxCoordinateError * spacing)) return;
+  pb::CoordinateRange& range = *description.add_coordinate_ranges();
+  range.set_name(field.name);
+  range.set_first_value(field.values.front());
+  range.set_last_value(field.values.back());
+  range.set_min_spacing(spacing);
 }
 
 pb::StateDescription describe_state(const std::vector<ModelField>& fields, double step_duration_s) {

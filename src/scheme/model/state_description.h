@@ -29,4 +29,7 @@ const char* find_label_difference(const pb::StateDescription& left,
 // Null if the model computes the initial state.
 const pb::Blob* find_initial_state(const pb::Problem& problem);
 
+// Adds one only for a coordinate that float32 does not resolve.
+void add_coordinate_range(const ModelField& field, pb::StateDescription& description);
+
 }  // namespace parareal

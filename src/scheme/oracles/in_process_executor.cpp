@@ -91,20 +91,18 @@ class TaskSolver {
 // Repeats the sample of the first slice, as a cluster does.
 Result<std::optional<pb::Failure>> find_sample_failure(const pb::Problem& problem,
                                                        TaskSolver solver) {
-  std::optional<pb::Failure> failure;
   const std::vector<pb::Task> tasks = make_sample_tasks(problem, pb::Certificate());
-  if (tasks.empty()) return failure;
+  if (tasks.empty()) return std::optional<pb::Failure>();
   const auto initial = solver.solve_task(make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}), {});
   RETURN_IF_ERROR(initial);
   const std::vector<std::span<const double>> inputs(initial->arrays.begin(), initial->arrays.end());
-  std::unordered_set<std::string> digests;
+  std::vector<pb::TaskResult> results;
   for (const pb::Task& task : tasks) {
     const Result<TaskOutput> output = solver.solve_task(task, inputs);
     RETURN_IF_ERROR(output);
-    digests.insert(output->result.sample_digest());
+    results.push_back(output->result);
   }
-  if (digests.size() > 1) failure = make_sample_failure(problem, tasks.front());
-  return failure;
+  return compare_sample_results(problem, tasks.front(), results.front(), results.back());
 }
 
 class Executor final : private TaskSource {

@@ -175,6 +175,7 @@ std::string serialize_canonical_problem(const pb::Problem& problem) {
   if (canonical.has_scheme()) {
     canonical.mutable_scheme()->clear_reason();
     canonical.mutable_scheme()->clear_checks_model_arrays();
+    canonical.mutable_scheme()->clear_first_checked_step_index();
   }
   canonical.mutable_model()->clear_bundle();
   if (problem.model().has_bundle() && !problem.model().bundle().is_attached())

@@ -38,14 +38,20 @@ std::vector<pb::Task> make_sample_tasks(const pb::Problem& problem,
   return tasks;
 }
 
-pb::Failure make_sample_failure(const pb::Problem& problem, const pb::Task& task) {
+std::optional<pb::Failure> compare_sample_results(const pb::Problem& problem, const pb::Task& task,
+                                                  const pb::TaskResult& first,
+                                                  const pb::TaskResult& second) {
+  const bool has_equal_digests = first.sample_digest() == second.sample_digest();
+  if (has_equal_digests && second.scalars().empty()) return std::nullopt;
+  const int64_t step_count = has_equal_digests ? static_cast<int64_t>(second.scalars(0))
+                                               : get_task_steps(problem, task).step_count;
   pb::Failure failure;
   failure.set_code("nondeterministic_model");
   failure.set_message(fmt::format(
       "the first {} steps of slice_index={} gave other bits in a new process; advance_fine must "
       "depend only on its arguments, and not on earlier calls, {}; test it with `parareal model "
       "check`",
-      get_task_steps(problem, task).step_count, task.slice_index(), kProcessDependenceCauses));
+      step_count, task.slice_index(), kProcessDependenceCauses));
   return failure;
 }
 

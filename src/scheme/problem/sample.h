@@ -1,6 +1,7 @@
 // The steps that a run of a bundled model repeats in a new process.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "scheme/scheme.pb.h"
@@ -17,7 +18,10 @@ inline constexpr const char* kProcessDependenceCauses =
 std::vector<pb::Task> make_sample_tasks(const pb::Problem& problem,
                                         const pb::Certificate& certificate);
 
-// The outcome of a run in which `task` gave two results.
-pb::Failure make_sample_failure(const pb::Problem& problem, const pb::Task& task);
+// The outcome of a run in which the results of the two solves of the sample `task` show a
+// difference. A scalar of the second is a result of find_process_dependence.
+std::optional<pb::Failure> compare_sample_results(const pb::Problem& problem, const pb::Task& task,
+                                                  const pb::TaskResult& first,
+                                                  const pb::TaskResult& second);
 
 }  // namespace parareal

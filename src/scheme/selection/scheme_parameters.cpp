@@ -61,16 +61,6 @@ Method read_method(const PararealModelInfo& info, pb::Schedule schedule, Paramet
   return follows_schedule && schedule == pb::SCHEDULE_LATENCY ? Method::kReducedChain : method;
 }
 
-std::vector<std::string> list_solver_names(const PararealModelInfo& info) {
-  std::vector<std::string> names;
-  names.reserve(info.coarse_solver_count + info.accuracy_level_count);
-  for (const PararealCoarseSolver& solver : get_solvers(info)) names.emplace_back(solver.name);
-  for (int level_index = 0; level_index < info.accuracy_level_count; ++level_index) {
-    names.push_back(fmt::format("accuracy-level-{}", level_index));
-  }
-  return names;
-}
-
 int read_count(ParameterReader& reader, const std::string& key, int default_value) {
   return static_cast<int>(reader.get_integer(key, default_value, 1, kMaxSliceCount));
 }
@@ -165,6 +155,16 @@ ParameterList replace_removed_solver(const pb::Problem& problem, ParameterList o
 }
 
 }  // namespace
+
+std::vector<std::string> list_solver_names(const PararealModelInfo& info) {
+  std::vector<std::string> names;
+  names.reserve(info.coarse_solver_count + info.accuracy_level_count);
+  for (const PararealCoarseSolver& solver : get_solvers(info)) names.emplace_back(solver.name);
+  for (int level_index = 0; level_index < info.accuracy_level_count; ++level_index) {
+    names.push_back(fmt::format("accuracy-level-{}", level_index));
+  }
+  return names;
+}
 
 Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
                                                     const pb::Problem& problem,

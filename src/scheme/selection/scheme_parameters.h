@@ -24,4 +24,7 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
                                                     pb::Schedule schedule,
                                                     const ParameterList& options);
 
+// By solver index, with the accuracy levels.
+std::vector<std::string> list_solver_names(const PararealModelInfo& info);
+
 }  // namespace parareal

@@ -12,6 +12,8 @@ constexpr int kMaxSampleCount = 16;
 // The work of a coarse solve that a declared relative_cost leaves out, in fine steps: its set-up,
 // its short first steps and the correction.
 constexpr double kCoarseSolveOverheadSteps = 4;
+// A rejected solve is replaced by a fine one, and counts with this multiple of the tolerance.
+constexpr double kRejectedDefectRatio = 1e6;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ Result<SolverEstimate> estimate_solve(ModelInstance& model, const pb::Problem& p
   const StepRange steps = get_step_range(problem, slice_index, slice_count);
   const Result<CoarseEstimate> estimate =
       model.estimate_coarse(solver_index, steps.first_step_index, steps.step_count);
+  if (!estimate && model.is_last_call_rejected())
+    return SolverEstimate{/*relative_cost=*/1, kRejectedDefectRatio * problem.tolerance()};
   RETURN_IF_ERROR(estimate);
   const double overhead = estimate->defect ? PARAREAL_ALGEBRA_PASS_WORK : kCoarseSolveOverheadSteps;
   return SolverEstimate{(estimate->work + overhead) / static_cast<double>(steps.step_count),

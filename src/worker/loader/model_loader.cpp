@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <tuple>
 
 #include "bundle/bundle_cache.h"
 #include "host/hosted_model.h"
@@ -50,15 +51,17 @@ Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
 
 Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& specification,
                                                 const std::filesystem::path& cache_directory,
-                                                pb::Isolation isolation) {
+                                                pb::Isolation isolation, ModelTimeouts timeouts) {
   static std::mutex mutex;
-  static std::map<std::pair<Digest, pb::Isolation>, std::unique_ptr<ModelProxy>> models;
+  static std::map<std::tuple<Digest, pb::Isolation, ModelTimeouts>, std::unique_ptr<ModelProxy>>
+      models;
   const Digest& manifest_digest = specification.bundle().blobs().root().digest();
   const std::lock_guard lock(mutex);
-  std::unique_ptr<ModelProxy>& model = models[{manifest_digest, isolation}];
+  std::unique_ptr<ModelProxy>& model = models[{manifest_digest, isolation, timeouts}];
   if (model != nullptr) return model.get();
-  const Result<ModelImage> image = load_model_image(specification, cache_directory, isolation);
+  Result<ModelImage> image = load_model_image(specification, cache_directory, isolation);
   RETURN_IF_ERROR(image);
+  image->timeouts = timeouts;
   Result<std::unique_ptr<ModelProxy>> new_model = load_hosted_model(*image);
   RETURN_IF_ERROR(new_model);
   model = *std::move(new_model);

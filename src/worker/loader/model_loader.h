@@ -19,6 +19,7 @@ Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
 // Returns a ModelProxy.
 Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& specification,
                                                 const std::filesystem::path& cache_directory,
-                                                pb::Isolation isolation);
+                                                pb::Isolation isolation,
+                                                ModelTimeouts timeouts = {});
 
 }  // namespace parareal

@@ -3,20 +3,19 @@
 #include <algorithm>
 
 #include "common/input_parts.h"
+#include "common/limits.h"
 #include "scheme/problem/problem.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {
 
-// Validation allows 120 s, and a worker may also have to wait for a core.
-constexpr double kDefaultCreateTimeoutS = 600;
-
 // The problem's digest omits an attached bundle, of which a node may have tried several, and
-// checks_model_arrays.
+// the checks of a model's arrays.
 Digest compute_reuse_key(const pb::Problem& problem) {
   return compute_digest(compute_problem_digest(problem) + problem.model().bundle().digest() +
-                        (problem.scheme().checks_model_arrays() ? "1" : "0"));
+                        fmt::format("{} {}", problem.scheme().checks_model_arrays(),
+                                    problem.scheme().first_checked_step_index()));
 }
 
 }  // namespace
