@@ -1158,6 +1158,9 @@ components:
         manifest_sha256:
           $ref: "#/components/schemas/Sha256"
           description: The blob that lists all others. Without it, the registered model must have `sha256`.
+        run_id:
+          type: string
+          description: A run that has this bundle as a registered model. It lets a node without `allow_job_code` accept a version that has been replaced.
     TextsOrParameter:
       anyOf: [{ type: array, items: { type: string } }, { $ref: "#/components/schemas/Parameter" }]
     Job:

@@ -127,6 +127,15 @@ void load_ensemble(Service& service, const std::string& key, const Callback<Ense
   });
 }
 
+void respond_with_members(Service& service, const Ensemble& ensemble, const Responder& respond) {
+  const auto list = std::make_shared<pb::ClientResponse>();
+  list->mutable_runs()->Assign(ensemble.runs.begin(), ensemble.runs.end());
+  service.predecessors.add_inherited_errors(list, [list, respond] {
+    respond(make_json_response(
+        format_ensemble({{list->runs().begin(), list->runs().end()}}, /*includes_members=*/true)));
+  });
+}
+
 // Empty if the request selects all members.
 using RunIdSelection = std::optional<std::set<std::string>>;
 
@@ -148,9 +157,9 @@ void cancel_members(Service& service, Ensemble given_ensemble, const RunIdSelect
                     const Responder& respond) {
   const auto ensemble = std::make_shared<Ensemble>(std::move(given_ensemble));
   const auto queue =
-      std::make_shared<RequestQueue>([ensemble, respond](const Result<void>& outcome) {
+      std::make_shared<RequestQueue>([&service, ensemble, respond](const Result<void>& outcome) {
         if (!outcome) return respond(outcome.error());
-        respond(make_json_response(format_ensemble(*ensemble, /*includes_members=*/true)));
+        respond_with_members(service, *ensemble, respond);
       });
   for (pb::RunStatus& run : ensemble->runs) {
     if (!is_active(run) && !run.is_unavailable()) continue;
@@ -194,8 +203,8 @@ Result<void> list_ensembles(Service& service, const Request& request, const Resp
 }
 
 Result<void> get_ensemble(Service& service, const Request& request, const Responder& respond) {
-  const auto handle_ensemble = [respond](const Ensemble& ensemble) {
-    respond(make_json_response(format_ensemble(ensemble, /*includes_members=*/true)));
+  const auto handle_ensemble = [&service, respond](const Ensemble& ensemble) {
+    respond_with_members(service, ensemble, respond);
   };
   load_ensemble(service, request.path_parameters.at("ensemble"),
                 forward_errors<Ensemble>(respond, handle_ensemble));

@@ -146,6 +146,9 @@ def test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery(
     status = cluster.read_json("wait", run_ids[0], "--delivered")
     assert status["error_bound"] == NO_BOUND
     assert open_zarr(status["delivery"]["url"]).attrs["error_bound"] == NO_BOUND
+    for method, path in (("GET", "/v1/ensembles/later"), ("POST", "/v1/ensembles/later/cancel")):
+        members = cluster.send_request(0, method, path).body["members"]
+        assert [member["error_bound"] for member in members] == [NO_BOUND] * 2
 
 
 @pytest.mark.parametrize("bound", ["np.inf", "1e300"])
