@@ -132,7 +132,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
                                        source.run_id(), failure->message()));
     }
     if (const auto adapted =
-            adapt_retried_bundle(membership_, source.run_id(), *job_.mutable_problem());
+            adapt_retried_bundle(context_.membership, source.run_id(), *job_.mutable_problem());
         !adapted)
       return refuse_request(adapted.error());
     if (!job_.awaits_predecessor()) return gather_inputs();
