@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Iterator, Mapping
 from datetime import date, datetime, time, timedelta
 from pathlib import Path
+from types import UnionType
 from typing import Any
 
 from parareal._arrays import store_input_arrays
@@ -136,8 +137,19 @@ def _convert_value(value: Any) -> object:
     if hasattr(value, "run_id"):  # A Run or RunStatus.
         return value.run_id
     if hasattr(value, "tolist"):  # A NumPy scalar or array.
-        return value.tolist()
+        plain_value = value.tolist()
+        kind = getattr(getattr(value, "dtype", None), "kind", "")
+        # tolist turns some units of time into integers, and a masked value or NaT into None.
+        if _has_element_type(plain_value, int | None if kind in ("m", "M") else type(None)):
+            raise TypeError(repr(value))
+        return plain_value
     raise TypeError(repr(value))
+
+
+def _has_element_type(value: object, element_type: type | UnionType) -> bool:
+    if isinstance(value, list):
+        return any(_has_element_type(item, element_type) for item in value)
+    return isinstance(value, element_type)
 
 
 def _omit_null_values(table: dict[str, Any]) -> dict[str, Any]:

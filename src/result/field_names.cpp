@@ -35,9 +35,8 @@ std::string claim_unused_name(const std::string& model_name, Names& used_names) 
   return name;
 }
 
-// Returns the names of all dimensions.
-Names escape_dimension_names(ResultDescription& description) {
-  Names used_names{"time"};
+// Returns the names of all dimensions, and `used_names`.
+Names escape_dimension_names(ResultDescription& description, Names used_names) {
   std::map<std::pair<std::string, int64_t>, std::string> names;  // By the model's name and extent.
   if (description.series == ResultSeries::kMeans)
     names[{"bound", 2}] = claim_unused_name("bound", used_names);
@@ -69,8 +68,8 @@ Names list_reserved_names(const ResultDescription& description) {
 }  // namespace
 
 std::map<std::string, std::string> escape_field_names(ResultDescription& description) {
-  const Names dimension_names = escape_dimension_names(description);
   Names used_names = list_reserved_names(description);
+  const Names dimension_names = escape_dimension_names(description, used_names);
   const std::vector<std::string> selected_names = std::exchange(description.variable_names, {});
   std::map<std::string, std::string> model_names;
   std::map<std::string, std::string> escaped_names;

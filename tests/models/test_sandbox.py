@@ -208,7 +208,11 @@ def test_local_command_checks_the_files_without_isolation(
     declare_files(model_directory, paths=[str(path)])
     process = client.run(*command, make_job(**SLAB_JOB), "--raw", tmp_path / "raw", exit_code=1)
     assert "flux.txt" in process.stderr
-    assert not list(tmp_path.rglob("*.f64"))
+    # Like a cluster, --in-process has checked the files for each of the slices before the change.
+    kept_paths = sorted(tmp_path.rglob("*.f64"))
+    expected_names = [] if command == ["serial"] else [f"slice_{i:05}.f64" for i in range(3)]
+    assert [path.name for path in kept_paths] == expected_names
+    assert all(path.parent.name == "partial" for path in kept_paths)
 
 
 @parametrize_isolation

@@ -4,7 +4,10 @@
 #include <netcdf.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <cstring>
+#include <limits>
 #include <numeric>
 #include <set>
 
@@ -43,6 +46,21 @@ bool has_same_form(const StoredVariable& first, const StoredVariable& second) {
   return first.type == second.type && first.has_time_axis == second.has_time_axis &&
          first.dimension_names == second.dimension_names && first.shape == second.shape &&
          get_units(first) == get_units(second);
+}
+
+// A time is a sum of a start time and a product, in which the step duration is rounded too.
+double get_time_tolerance(double time) {
+  return 4 * std::numeric_limits<double>::epsilon() * std::abs(time);
+}
+
+// Both are empty, or have two float64 values.
+bool have_same_bounds(const std::string& first_bytes, const std::string& second_bytes) {
+  std::array<double, 2> first{};
+  std::array<double, 2> second{};
+  std::memcpy(first.data(), first_bytes.data(), std::min(first_bytes.size(), sizeof(first)));
+  std::memcpy(second.data(), second_bytes.data(), std::min(second_bytes.size(), sizeof(second)));
+  const double tolerance = get_time_tolerance(std::max(std::abs(first[0]), std::abs(first[1])));
+  return std::abs(first[0] - second[0]) <= tolerance && std::abs(first[1] - second[1]) <= tolerance;
 }
 
 void keep_common_attributes(Attributes& common, const Attributes& other) {
@@ -100,11 +118,25 @@ class EnsembleWriter {
           variables.contains(kTimeBoundsName)
               ? reader.read_record(variables.at(kTimeBoundsName), record_index)
               : "";
-      if (bounds_by_time_.try_emplace(times[record_index], bounds).first->second != bounds)
+      const double time = joined_times_[index].emplace_back(find_joined_time(times, record_index));
+      if (!have_same_bounds(bounds_by_time_.try_emplace(time, bounds).first->second, bounds))
         return make_mismatch_error(first_index_, index, "the periods of their means");
     }
     record_count_ += times.size();
     return reader.get_status();
+  }
+
+  // An earlier member's time that differs from this record's only by rounding, or else its own.
+  double find_joined_time(const std::vector<double>& times, size_t record_index) const {
+    const double time = times[record_index];
+    const double tolerance = get_time_tolerance(time);
+    // Two records of one member must stay apart.
+    if ((record_index > 0 && time - times[record_index - 1] <= 4 * tolerance) ||
+        (record_index + 1 < times.size() && times[record_index + 1] - time <= 4 * tolerance)) {
+      return time;
+    }
+    const auto match = bounds_by_time_.lower_bound(time - tolerance);
+    return match != bounds_by_time_.end() && match->first <= time + tolerance ? match->first : time;
   }
 
   Result<void> inspect_variable(size_t index, ResultReader& reader, const std::string& name,
@@ -265,7 +297,7 @@ class EnsembleWriter {
 
   Result<void> copy_records(size_t index) {
     ResultReader reader(members_[index].path);
-    const std::vector<double> times = reader.read_times();
+    const std::vector<double>& times = joined_times_[index];
     for (const auto& [name, source] : reader.list_variables()) {
       const JoinedVariable& variable = variables_.at(name);
       if (!variable.has_member_axis && !source.has_time_axis && index != first_index_) continue;
@@ -297,6 +329,7 @@ class EnsembleWriter {
   std::map<std::string, std::vector<json>> coordinates_;
   std::map<std::string, std::vector<json>> provenance_;
   std::map<double, std::string> bounds_by_time_;
+  std::map<size_t, std::vector<double>> joined_times_;  // Of each member's records.
   std::vector<double> times_;
   size_t record_count_ = 0;  // Of all members.
   std::set<std::string> used_names_;
