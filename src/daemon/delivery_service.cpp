@@ -16,9 +16,10 @@ namespace {
 
 // Of each store, so that an outage of one does not delay the others.
 constexpr int kMaxAttemptCount = 2;
-// Both in heartbeat intervals. The end of a run starts an attempt at once.
+// These three are in heartbeat intervals. The end of a run starts an attempt at once.
 constexpr int kAttemptPeriod = 3;
 constexpr int kInactivityTimeout = 20;
+constexpr int kCopyExpiryTimeout = 20;  // Twice kUnusedBlobLifetime.
 constexpr int kPollsPerInterval = 4;
 constexpr int64_t kMaxPartialMeanBytes = int64_t{256} << 20;
 constexpr int kMaxDataSetCount = 2;
@@ -179,7 +180,9 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
   entry.thread_end = thread_end.get_future();
   // The thread uses `this` only on the event loop.
   std::thread([this, run, backend = blocking_backend_, delivery = entry.delivery,
-               attempt = entry.attempt, thread_end = std::move(thread_end)]() mutable {
+               attempt = entry.attempt,
+               copy_expiry_timeout = kCopyExpiryTimeout * heartbeat_interval_,
+               thread_end = std::move(thread_end)]() mutable {
     thread_end.set_value_at_thread_exit();
     std::ignore = nice(kBulkNiceIncrement);
     const auto record_activity = [&]() -> Result<void> {
@@ -187,25 +190,32 @@ void DeliveryService::start_thread(Entry& entry, const pb::RunStatus& run) {
       attempt->activity_time = Clock::now();
       return {};
     };
-    const auto record_size = [&](const pb::Blob& blob, auto result) {
-      if (!result && result.error().message.ends_with(kOversizedBlobDescription))
-        attempt->oversized_blob_size_bytes = blob.size_bytes();
-      return result;
-    };
-    const auto read_array = [&](const pb::Blob& blob) -> Result<std::vector<double>> {
-      RETURN_IF_ERROR(record_activity());
-      return record_size(blob, backend->read_array(run.run_id(), blob));
-    };
-    // The transfer of a large blob to this node may outlast a request.
-    const auto open_content = [&](const pb::Blob& blob) -> Result<api::BlobContent> {
+    // The transfer of a large blob may outlast a request. Any other blob may need the space of the
+    // attempt's earlier copies, which another attempt would only renew.
+    const auto repeat_read = [&](const pb::Blob& blob, const auto& read) -> decltype(read()) {
       while (true) {
         RETURN_IF_ERROR(record_activity());
-        Result<api::BlobContent> content =
-            record_size(blob, backend->open_blob(run.run_id(), blob));
-        if (content || !is_large_blob(blob.size_bytes()) ||
-            !content.error().message.ends_with(kPendingBlobDescription))
-          return content;
+        auto result = read();
+        if (result) {
+          attempt->opened_size_bytes += blob.size_bytes();
+          attempt->open_time = Clock::now();
+          return result;
+        }
+        const bool is_oversized = result.error().message.ends_with(kOversizedBlobDescription);
+        const bool is_pending = result.error().message.ends_with(kPendingBlobDescription);
+        if (is_pending && is_large_blob(blob.size_bytes())) continue;
+        if ((is_pending || is_oversized) && attempt->opened_size_bytes >= blob.size_bytes() &&
+            Clock::now() - attempt->open_time.load() < copy_expiry_timeout)
+          continue;
+        if (is_oversized) attempt->oversized_blob_size_bytes = blob.size_bytes();
+        return result;
       }
+    };
+    const auto read_array = [&](const pb::Blob& blob) {
+      return repeat_read(blob, [&] { return backend->read_array(run.run_id(), blob); });
+    };
+    const auto open_content = [&](const pb::Blob& blob) {
+      return repeat_read(blob, [&] { return backend->open_blob(run.run_id(), blob); });
     };
     const auto check_read = [&](bool is_read, const Digest& digest) -> Result<void> {
       if (is_read) return record_activity();

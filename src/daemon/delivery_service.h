@@ -33,6 +33,9 @@ class DeliveryService {
     std::atomic<Clock::time_point> activity_time = Clock::now();  // Of its last read of a blob.
     std::atomic<bool> is_cancelled = false;
     std::atomic<int64_t> oversized_blob_size_bytes = 0;  // Of one that this node could not store.
+    // The size of the blobs that it has opened, and when it opened the last one.
+    std::atomic<int64_t> opened_size_bytes = 0;
+    std::atomic<Clock::time_point> open_time = Clock::now();
   };
 
   struct Entry {

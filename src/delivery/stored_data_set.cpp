@@ -46,7 +46,7 @@ Result<void> StoredDataSet::check_covered_prefix(const ResultPrefix& prefix) con
   if (*stored_prefix >= prefix) return {};
   return make_error(ErrorCode::kUnavailable,
                     "{} has {} of the run's {} slices, and another cluster has begun to add later "
-                    "ones; if that cluster has stopped, move the data set",
+                    "ones; if that cluster has stopped, move all data sets of the run",
                     store_->get_url(key_), stored_prefix->slice_count, prefix.slice_count);
 }
 

@@ -161,3 +161,23 @@ def test_node_without_space_for_a_state_passes_its_deliveries_on(start_cluster, 
     run_ids = [cluster.submit_by_http(job, f"run-{index}", node_index=1) for index in range(6)]
     for run_id in run_ids:
         wait_for_delivery(cluster, run_id, "delivered", node_index=1)
+
+
+@pytest.mark.parametrize("output", [{}, {"means": 12, "sampling": 1}], ids=["states", "mean"])
+def test_node_with_space_for_several_states_delivers_a_larger_run(start_cluster, tmp_path, output):
+    cluster = start_cluster(3, "--heartbeat-interval-ms", 100)
+    store_directory = tmp_path / "store"
+    cluster.kill_node(0)
+    cluster.configure_node(0, stores={"archive": {"directory": str(store_directory)}})
+    cluster.start_nodes()
+    cluster.run("cluster", "drain", "node-0")  # So that the other nodes have all copies.
+    # A state has 4 MiB. The store is absent until the run is complete.
+    job = TINY_JOB | {"steps": 12, "slices": 12, "model": {"grid": [128, 128, 32]}}
+    job |= {"deliver_to": "archive"} | ({"output": output} if output else {})
+    run_id = cluster.submit_by_http(job, node_index=1)
+    cluster.wait_for_state(run_id, "complete", node_index=1)
+    cluster.run("cluster", "resume", "node-0")
+    faults.mount_small_disks(cluster, 0)
+    faults.limit_blob_space(cluster, 0, 40)
+    store_directory.mkdir()
+    wait_for_delivery(cluster, run_id, "delivered")
