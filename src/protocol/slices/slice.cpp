@@ -433,7 +433,7 @@ void Slice::serve_blob_requests() {
 }
 
 void Slice::retain_blobs() {
-  if (is_backing_off()) return;
+  if (computation_ && is_backing_off()) return;
   BlobTable& blobs = services_.blobs;
   // Both ends of a link keep all its blobs, which the sender's checkpoint will need.
   const auto retain_messages = [&](const auto& messages) {
