@@ -36,6 +36,18 @@ def test_recovery_from_one_of_three_disks_knows_every_run(start_cluster) -> None
     assert_promise(run_id in run_ids, run_ids)
 
 
+@known_issue("hang-101")
+def test_silent_half_of_the_nodes_can_be_removed(start_cluster) -> None:
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    complete_on_node(cluster, 0)
+    kill_nodes(cluster, 2, 3)
+    cluster.wait_until_connected([0, 1])
+    arguments = ["cluster", "remove", "node-2", "node-3", "--retry-timeout", 1]
+    process = cluster.make_client(0).run(*arguments, exit_code=None)
+    assert process.returncode == 0 or "cluster recover" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
+
+
 @known_issue("hang-102")
 def test_start_state_of_a_complete_run_is_not_replayed_from_slice_0() -> None:
     run_disabled_simulator_test("RepairTest.*IsNotReplayedFromTheFirstSlice", "first_index")
