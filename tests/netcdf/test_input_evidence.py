@@ -65,6 +65,9 @@ def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_
             "2001-07-17",
             "ncra b.nc input.nc\nncks a.nc b.nc\nncrcat t_200101.nc t_200201.nc a.nc",
         ),
+        ("2001-07-17", "ncra a.nc b.nc\nncrcat -d XAX,10.,20. t_200101.nc t_200201.nc a.nc"),
+        ("2001-07-17", "ncra -d XAX,10.,20. a.nc b.nc\nncrcat t_200101.nc t_200201.nc a.nc"),
+        ("2001-07-17", "ncra a.nc b.nc\ncdo select,name=thetao t_200101.nc t_200201.nc a.nc"),
         ("2000-07-17", "ncra v20200315_2000.nc v20200315_2001.nc input.nc"),
     ],
 )

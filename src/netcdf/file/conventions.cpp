@@ -38,12 +38,16 @@ std::vector<std::string> split_text(const std::string& text, const char* separat
   return parts;
 }
 
+bool is_time_dimension_name(const std::string& name) {
+  return contains_any(normalize_spelling(name), {"time", "record"}) ||
+         is_one_of(normalize_spelling(name), {"t", "-dt"});
+}
+
 // `argument` may be a hyperslab of NCO: dimension,first,last,stride[,subcycle].
 bool has_annual_stride(const std::string& argument) {
   const std::vector<std::string> fields = split_text(argument, ",");
   if (fields.size() < 4 || !is_one_of(fields[3], {"12", "360", "365", "366"}) ||
-      (!contains_any(normalize_spelling(fields[0]), {"time", "record"}) &&
-       !is_one_of(normalize_spelling(fields[0]), {"t", "-dt"}))) {
+      !is_time_dimension_name(fields[0])) {
     return false;
   }
   return fields.size() == 4 || fields[3] != fields[4];
@@ -62,11 +66,12 @@ std::vector<std::vector<std::string>> list_dimension_options(const std::string& 
 
 struct HistoryCommand {
   std::string text;
-  bool may_select_times = false;
+  bool selects_times = false;
+  bool has_unknown_hyperslab = false;  // Of a dimension that is not among the spatial ones.
 };
 
-// The latest command comes first. A hyperslab may select times unless it names a dimension that
-// `variable` still has, also after a renaming, and that `time` does not.
+// The latest command comes first. The spatial dimensions are those of `variable` that `time` lacks,
+// also under their names before a renaming.
 std::vector<HistoryCommand> list_history_commands(const Variable& variable, const Variable& time) {
   std::set<std::string> spatial_names;
   for (const Dimension& dimension : variable.get_dimensions()) {
@@ -74,16 +79,19 @@ std::vector<HistoryCommand> list_history_commands(const Variable& variable, cons
   }
   std::vector<HistoryCommand> commands;
   for (const std::string& line : split_text(read_history(variable), "\n")) {
-    bool may_select_times = contains_any(
-        line, {"selyear,", "seldate,", "seltimestep,", "select,", "delete,", "splityear"});
+    HistoryCommand& command = commands.emplace_back(HistoryCommand{line});
+    command.selects_times = contains_any(
+        line, {"selyear,", "seldate,", "seltimestep,", "year=", "date=", "timestep=", "splityear"});
     for (const std::vector<std::string>& fields : list_dimension_options(line)) {
       if (!contains_any(line, {"ncrename "})) {
-        may_select_times |= !spatial_names.contains(fields[0]);
+        command.has_unknown_hyperslab |= !spatial_names.contains(fields[0]);
+        command.selects_times |=
+            is_time_dimension_name(fields[0]) ||
+            std::ranges::count(time.get_dimensions(), fields[0], &Dimension::name) > 0;
       } else if (fields.size() == 2 && spatial_names.contains(fields[1])) {
         spatial_names.insert(fields[0].substr(fields[0].starts_with('.') ? 1 : 0));
       }
     }
-    commands.push_back({line, may_select_times});
   }
   return commands;
 }
@@ -206,10 +214,8 @@ bool has_history_of(const Variable& variable, std::initializer_list<std::string_
 }
 
 bool has_time_selection(const Variable& variable, const Variable& time) {
-  return std::ranges::any_of(
-      list_history_commands(variable, time), [](const HistoryCommand& command) {
-        return command.may_select_times && !list_dimension_options(command.text).empty();
-      });
+  return std::ranges::any_of(list_history_commands(variable, time),
+                             &HistoryCommand::has_unknown_hyperslab);
 }
 
 RecordAveraging identify_record_averaging(const Variable& variable, const Variable& time,
@@ -217,14 +223,17 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
   bool has_mean = false, has_stride = false, has_fractional_year = false;
   std::set<std::string> averaged_paths;  // The files whose records were all averaged.
   // A selection follows the mean of its result.
-  for (const auto& [line, may_select_times] : list_history_commands(variable, time)) {
+  for (const auto& [line, selects_times, has_unknown_hyperslab] :
+       list_history_commands(variable, time)) {
     if (!has_mean && contains_any(line, {"settaxis", "time=array("})) break;
     bool is_ncwa = false, is_mean = false, is_concatenation = false;
     const std::vector<std::string> words = split_text(line, " \t\"'");
     for (const std::string& word : words) {
       const std::string name = word.substr(word.rfind('/') + 1);
       is_ncwa |= name == "ncwa";
-      is_concatenation |= is_one_of(name, {"ncrcat", "mergetime", "-mergetime", "cat", "-cat"});
+      is_concatenation |=
+          is_one_of(name.substr(0, name.find(',')),
+                    {"ncrcat", "mergetime", "-mergetime", "cat", "-cat", "select", "-select"});
       is_mean |= name == "ncra" || (is_ncwa && !name.ends_with(".nc") &&
                                     contains_any(normalize_spelling(name), {"time"}));
       has_mean |= is_mean;
@@ -232,9 +241,9 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     }
     const CommandPaths paths = parse_command_paths(words);
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
-    if (is_mean || (is_concatenation && !may_select_times))
+    if (is_mean || (is_concatenation && !selects_times))
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
-    if (!may_select_times) averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
+    if (!selects_times) averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
   }
   if (has_stride) return RecordAveraging::kStrided;
   if (has_fractional_year) return RecordAveraging::kFractionalYear;
