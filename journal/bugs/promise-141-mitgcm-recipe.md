@@ -10,4 +10,4 @@
 
 **Cost.** The names no longer show the pickup's step. The two changes were tried separately with MITgcm in that test; the joint recipe only with a program that imitates its names.
 
-**Test.** None in the repository, which has no MITgcm.
+**Test.** `test_documented_mitgcm_job_restarts_from_every_pickup` runs the manual's job and namelist on a script that names its files as MITgcm does.

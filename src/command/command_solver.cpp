@@ -51,7 +51,10 @@ restart::SplitCheckOptions make_split_check_options(const pb::Problem& problem) 
       .launch_dependent_variables = {model.launch_dependent_variables().begin(),
                                      model.launch_dependent_variables().end()},
       .calendar = {parse_date(model.start_date()),
-                   Calendar(static_cast<Calendar::Kind>(model.calendar())), model.dt_s()}};
+                   Calendar(static_cast<Calendar::Kind>(model.calendar())), model.dt_s()},
+      // Release 0.5.0 has checked every start, and its certificates count that work.
+      .begins_chain = problem.model().inputs().empty() &&
+                      problem.model().version() != kFirstCommandModelVersion};
   for (int index = 0; index < problem.slice_count(); ++index) {
     options.boundary_steps.push_back(options.boundary_steps.back() +
                                      get_step_range(problem, index).step_count);

@@ -105,6 +105,7 @@ TEST_F(CommandSolverTest, CountsOnlyTheChecksOfTheStoredProblemsRelease) {
   problem_.set_step_count(20);
   get_model().set_start_date("2001-01-10 00:00:00");
   const BlobFile state = *write_archive({}, get_path("initial"));
+  problem_.mutable_model()->add_inputs()->set_name("initial_state");
   const auto count_check_steps = [&](const char* version) {
     problem_.mutable_model()->set_version(version);
     return CommandSolver(image_, problem_)

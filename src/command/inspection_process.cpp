@@ -75,12 +75,15 @@ std::set<std::string> list_library_directories(const std::string& plugin_path) {
   return directories;
 }
 
-host::HostCommand make_command(pb::Isolation isolation, const pb::InspectionRequest& request) {
+// Unless `program_path` is empty, the process runs that file instead of kProgramDescriptor.
+host::HostCommand make_command(pb::Isolation isolation, const pb::InspectionRequest& request,
+                               const std::string& program_path) {
   const char* plugin_path = std::getenv("HDF5_PLUGIN_PATH");
   const std::set<std::string> directories =
       list_library_directories(plugin_path == nullptr ? "" : plugin_path);
   host::HostCommand command{
-      {fmt::format("/proc/self/fd/{}", kProgramDescriptor), std::string(kInspectionFlag)},
+      {program_path.empty() ? fmt::format("/proc/self/fd/{}", kProgramDescriptor) : program_path,
+       std::string(kInspectionFlag)},
       {fmt::format("LD_LIBRARY_PATH={}", fmt::join(directories, ":")),
        "HDF5_USE_FILE_LOCKING=FALSE", "NCRCENV_IGNORE=1"}};
   if (plugin_path != nullptr)
@@ -89,10 +92,27 @@ host::HostCommand make_command(pb::Isolation isolation, const pb::InspectionRequ
   std::vector<std::string> mounts;
   for (const std::string& directory : directories)
     mounts.insert(mounts.end(), {"--ro-bind-try", directory, directory});
+  if (!program_path.empty()) mounts.insert(mounts.end(), {"--ro-bind", program_path, program_path});
   const bool is_writable = request.operation() == pb::InspectionRequest::OPERATION_PREPARE;
   mounts.insert(mounts.end(),
                 {is_writable ? "--bind" : "--ro-bind", request.directory(), request.directory()});
   return host::isolate_command(command, mounts);
+}
+
+// Returns the path of this program if RLIMIT_FSIZE forbids a copy of it, or else an empty string.
+// The copy is preferred, since an upgrade may replace the installed file.
+Result<std::string> find_uncopyable_executable() {
+  rlimit limit{};
+  std::error_code error;
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
+      fs::file_size("/proc/self/exe", error) < limit.rlim_cur || error) {
+    return std::string();
+  }
+  const fs::path path = fs::canonical("/proc/self/exe", error);
+  if (!error) return path.string();
+  return make_error(ErrorCode::kIo,
+                    "this program has been removed, and RLIMIT_FSIZE={} forbids a copy of it",
+                    limit.rlim_cur);
 }
 
 // Through a descriptor of the installed file, the sandbox could change that file.
@@ -136,8 +156,10 @@ Result<pb::InspectionResponse> run_inspection_process(pb::Isolation isolation,
                                                       const pb::InspectionRequest& request) {
   RETURN_IF_ERROR(load_netcdf_library());
   const std::string request_bytes = request.SerializeAsString();
+  const Result<std::string> program_path = find_uncopyable_executable();
+  RETURN_IF_ERROR(program_path);
   const std::array files = {
-      copy_own_executable(),
+      program_path->empty() ? copy_own_executable() : host::create_memory_file("unused"),
       host::create_memory_file("request", std::as_bytes(std::span(request_bytes))),
       host::create_memory_file("response"),
       host::create_memory_file("parareal-host", host::get_host_executable())};
@@ -146,7 +168,7 @@ Result<pb::InspectionResponse> run_inspection_process(pb::Isolation isolation,
   for (size_t index = 0; index < descriptors.size(); ++index)
     descriptors[index] = files[std::min(index, files.size() - 1)]->get();
   const Result<host::ChildProcess> child =
-      host::start_child_process(make_command(isolation, request), "/", descriptors);
+      host::start_child_process(make_command(isolation, request, *program_path), "/", descriptors);
   RETURN_IF_ERROR(child);
   double timeout_s = kBaseTimeoutS;
   for (const uint64_t size_bytes : list_file_sizes(request))

@@ -75,7 +75,7 @@ TEST(StateNamesTest, WildcardKeepsTheMatchedText) {
 TEST(StepMultipleTest, SlicesPartitionTheStepsAtMultiples) {
   pb::Problem problem = make_problem();
   problem.set_first_step_index(12);
-  for (const int multiple : {2, 3, 12}) {
+  for (const int multiple : {2, 3, 5, 12, 13}) {
     problem.set_step_multiple(multiple);
     for (int step_count = 1; step_count < 40; ++step_count) {
       problem.set_step_count(step_count);
@@ -85,14 +85,14 @@ TEST(StepMultipleTest, SlicesPartitionTheStepsAtMultiples) {
         for (int index = 0; index < problem.slice_count(); ++index) {
           const StepRange steps = get_step_range(problem, index);
           ASSERT_EQ(steps.first_step_index, step_index);
-          ASSERT_EQ(step_index % multiple, 0);
+          ASSERT_TRUE(index == 0 || step_index % multiple == 0);
           ASSERT_GT(steps.step_count, 0);
           for (; step_index < steps.first_step_index + steps.step_count; ++step_index)
             ASSERT_EQ(find_slice_index(problem, step_index), index);
         }
         ASSERT_EQ(step_index, 12 + step_count);
       }
-      EXPECT_EQ(problem.slice_count() - 1, (step_count + multiple - 1) / multiple);
+      EXPECT_EQ(problem.slice_count() - 1, (12 % multiple + step_count + multiple - 1) / multiple);
     }
   }
 }

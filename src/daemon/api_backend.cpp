@@ -1,11 +1,14 @@
 #include "daemon/api_backend.h"
 
 #include <boost/asio/post.hpp>
+#include <cerrno>
+#include <system_error>
 
 #include "common/input_parts.h"
 #include "scheme/selection/model_id.h"
 #include "storage/blob_range_reader.h"
 #include "worker/description_files.h"
+#include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {
@@ -104,6 +107,17 @@ Result<api::BlobContent> open_verified_blob(BlobStore& store, const Result<BlobH
       }};
 }
 
+// kResourceExhausted refuses a job for its memory. This node's lack of disk space, descriptors or
+// processes may pass, and another node may not have it.
+Error attribute_exhaustion(Error error) {
+  if (error.code == ErrorCode::kResourceExhausted &&
+      !error.message.ends_with(kOutOfMemoryDescription) &&
+      !error.message.ends_with(std::generic_category().message(ENOMEM))) {
+    error.code = ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
 // A client uploads no input that the store has, so a damaged one must leave the store. Any
 // refusal may be due to one: a truncated file seems to contradict its shape.
 void discard_damaged_inputs(const BackendServices& services, const pb::Problem& problem,
@@ -111,7 +125,7 @@ void discard_damaged_inputs(const BackendServices& services, const pb::Problem& 
                             Result<CompletedProblem> completed) {
   if (completed) return callback(std::move(completed));
   const auto verify_inputs = [&store = services.store, problem, completed] {
-    Error error = completed.error();
+    Error error = attribute_exhaustion(completed.error());
     for (const pb::ModelInput& input : problem.model().inputs()) {
       const BlobHandle blob = store.find(input.blob().digest());
       if (!blob || store.verify(blob) || store.find(blob->digest)) continue;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <mutex>
 
 #include "host/channel.h"
 
@@ -42,9 +44,17 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
   // Not a new session: its scheduler autogroup would cancel the effect of the nice value.
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
+  // posix_spawn has no attribute for a limit, and the program's memory layout depends on this one.
+  static std::mutex limit_mutex;
+  const std::scoped_lock lock(limit_mutex);
+  rlimit stack_limit{};
+  getrlimit(RLIMIT_STACK, &stack_limit);
+  const rlimit model_limit{stack_limit.rlim_max, stack_limit.rlim_max};
+  if (command.runs_model) setrlimit(RLIMIT_STACK, &model_limit);
   const int error_number = posix_spawn(&process_id, command.arguments[0].c_str(), &actions,
                                        &attributes, list_pointers(command.arguments).data(),
                                        list_pointers(command.environment).data());
+  setrlimit(RLIMIT_STACK, &stack_limit);
   posix_spawnattr_destroy(&attributes);
   return error_number;
 }

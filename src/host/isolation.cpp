@@ -90,6 +90,7 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
       {"PATH", "/usr/local/bin:/usr/bin:/bin"},
       // The bits of a reduction depend on the threads, so only the job may choose them.
       {"OMP_NUM_THREADS", "1"},
+      {"OMP_STACKSIZE", "8M"},  // The default is 2 MiB under an unlimited stack.
       // The iteration order of a set of strings, and so the bits of a sum over it, depend on it.
       {"PYTHONHASHSEED", "0"},
       {"PYTHONDONTWRITEBYTECODE", "1"},
@@ -210,7 +211,7 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
                                       const ModelCommand* model_command) {
   const Variables variables = list_variables(image, scratch_directory);
   if (image.isolation == pb::ISOLATION_NONE) {
-    HostCommand command{list_host_arguments(image, model_command), {}};
+    HostCommand command{list_host_arguments(image, model_command), {}, /*runs_model=*/true};
     for (const auto& [name, value] : variables)
       command.environment.push_back(fmt::format("{}={}", name, value));
     return command;
@@ -229,7 +230,7 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
     append_arguments(arguments, {"--setenv", name, value});
   arguments.emplace_back("--");
   append_arguments(arguments, list_host_arguments(image, model_command));
-  return HostCommand{arguments, {}};
+  return HostCommand{arguments, {}, /*runs_model=*/true};
 }
 
 HostCommand isolate_command(const HostCommand& command, const Arguments& mount_arguments) {

@@ -54,6 +54,7 @@ namespace host {
 struct HostCommand {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
+  bool runs_model = false;  // Its stack may then grow to the hard limit.
 };
 
 Result<HostCommand> make_host_command(const ModelImage& image,

@@ -330,6 +330,7 @@ Result<pb::Job> parse_job(const json& document) {
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   RETURN_IF_ERROR(validate_problem(job.problem()));
+  if (job.awaits_predecessor()) RETURN_IF_ERROR(validate_continued_step(job.problem()));
   return job;
 }
 

@@ -22,6 +22,8 @@ struct SplitCheckOptions {
   std::vector<std::string> output_patterns{};             // As in LaunchFile::patterns.
   std::vector<std::string> launch_dependent_variables{};  // Not compared across a restart.
   StepCalendar calendar{};
+  // The run starts from the model's own files, at any step, and so not with a restart.
+  bool begins_chain = false;
   std::chrono::seconds stamp_resolution{1};  // The least time between compared launches.
 };
 

@@ -55,8 +55,8 @@ class SplitChecker {
       : context_(context),
         options_(context.options),
         boundaries_(options_.boundary_steps),
-        divisor_(std::accumulate(boundaries_.begin(), boundaries_.end() - 1, int64_t{0},
-                                 std::gcd<int64_t, int64_t>)) {}
+        divisor_(std::accumulate(boundaries_.begin() + (options_.begins_chain ? 1 : 0),
+                                 boundaries_.end() - 1, int64_t{0}, std::gcd<int64_t, int64_t>)) {}
 
   Result<SplitCheckResult> check_launches() {
     LaunchChain slices{{boundaries_[0]}, ""};
@@ -179,8 +179,7 @@ class SplitChecker {
   // Both restarts are in the slice's first half, so any period up to its length ends after them.
   Result<LaunchChain> split_first_slice(int64_t spacing) {
     wait_for_new_stamps();
-    const int64_t middle_step =
-        boundaries_[0] + (boundaries_[1] - boundaries_[0]) / spacing / 2 * spacing;
+    const int64_t middle_step = std::midpoint(boundaries_[0], boundaries_[1]) / spacing * spacing;
     LaunchChain parts{{boundaries_[0]}, kOtherTimeZone};
     for (const int64_t end_step : {middle_step - spacing, middle_step, boundaries_[1]}) {
       if (end_step > boundaries_[0]) RETURN_IF_ERROR(extend_chain(parts, end_step));
@@ -206,7 +205,7 @@ class SplitChecker {
   // declared. `split` has given the same files as `whole`.
   Result<void> check_start_step(const LaunchChain& split, const LaunchFiles& whole) {
     const int64_t start_step = boundaries_[0];
-    if (start_step == 0) return {};
+    if (start_step == 0 || options_.begins_chain) return {};
     const auto check_date = [&](const LaunchChain& chain) {
       return run_added_check([&] { return check_start_date(chain, whole); });
     };
@@ -475,7 +474,7 @@ class SplitChecker {
   const SplitCheckContext& context_;
   const SplitCheckOptions& options_;
   const std::vector<int64_t>& boundaries_;
-  const int64_t divisor_;  // Of the steps at which the slices start.
+  const int64_t divisor_;  // Of the steps at which the slices start with a restart.
   int64_t added_step_count_ = 0;
 };
 

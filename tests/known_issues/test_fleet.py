@@ -34,20 +34,6 @@ def test_owner_gets_a_turn_if_owners_outnumber_the_started_runs(start_cluster):
     assert_promise(run_ids[-1] in started_ids, [run_ids.index(i) for i in started_ids])
 
 
-@known_issue("hang-203")
-def test_full_temporary_directory_is_no_final_refusal(start_cluster, tmp_path):
-    cluster = start_cluster(3)
-    mount_point = faults.mount_tmpfs(cluster, tmp_path / "temporary", "size=16m,nr_inodes=200")
-    cluster.kill_node(0)
-    cluster.start_node(0, {"TMPDIR": mount_point})
-    cluster.wait_until_connected()
-    for index in range(os.statvfs(mount_point).f_ffree):
-        (mount_point / f"filler-{index}").touch()
-    job_path = write_counter_job(tmp_path / "job.toml")
-    process = cluster.make_client(0).run("submit", job_path, "--retry-timeout", 3, exit_code=None)
-    assert_promise(process.returncode != 2, process.stderr)
-
-
 @known_issue("hang-101")
 def test_one_of_nine_silent_nodes_can_be_removed(start_cluster):
     cluster = start_cluster(24, "--solve-slots", 0)

@@ -17,15 +17,21 @@ int64_t get_step_multiple(const pb::Problem& problem) {
   return std::max<int64_t>(problem.step_multiple(), 1);
 }
 
-// A slice consists of whole blocks of step_multiple steps. The run's last block may be shorter.
+// The steps of the first block that precede the run's start.
+int64_t count_skipped_steps(const pb::Problem& problem) {
+  return problem.first_step_index() % get_step_multiple(problem);
+}
+
+// A slice consists of whole blocks, which end at the multiples of step_multiple. The run's first
+// and last block may be shorter.
 int64_t count_blocks(const pb::Problem& problem) {
-  return (problem.step_count() - 1) / get_step_multiple(problem) + 1;
+  return (count_skipped_steps(problem) + problem.step_count() - 1) / get_step_multiple(problem) + 1;
 }
 
 int64_t get_first_step_index(const pb::Problem& problem, int slice_index) {
   const int64_t block_index = count_blocks(problem) * slice_index / problem.slice_count();
-  return problem.first_step_index() +
-         std::min(block_index * get_step_multiple(problem), problem.step_count());
+  const int64_t offset = block_index * get_step_multiple(problem) - count_skipped_steps(problem);
+  return problem.first_step_index() + std::clamp<int64_t>(offset, 0, problem.step_count());
 }
 
 Result<void> validate_step_multiple(const pb::Problem& problem) {
@@ -34,11 +40,8 @@ Result<void> validate_step_multiple(const pb::Problem& problem) {
     return make_error(ErrorCode::kInvalidArgument, "step_multiple={} requires model.command",
                       problem.step_multiple());
   }
-  if (problem.first_step_index() % get_step_multiple(problem) != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the run starts at step {}; expected a multiple of step_multiple={}",
-                      problem.first_step_index(), problem.step_multiple());
-  }
+  // A command model's only input is the state that it continues.
+  if (!problem.model().inputs().empty()) RETURN_IF_ERROR(validate_continued_step(problem));
   if (problem.slice_count() <= count_blocks(problem)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "slices={} is invalid; expected at most {} for steps={} and step_multiple={}",
@@ -119,9 +122,17 @@ int64_t get_end_step_index(const pb::Problem& problem, int slice_index) {
 
 int find_slice_index(const pb::Problem& problem, int64_t step_index) {
   // floor(blocks * n / N) <= offset holds exactly if blocks * n < (offset + 1) * N.
-  const int64_t offset = (step_index - problem.first_step_index()) / get_step_multiple(problem);
+  const int64_t offset = (step_index - problem.first_step_index() + count_skipped_steps(problem)) /
+                         get_step_multiple(problem);
   const int64_t slice_index = ((offset + 1) * problem.slice_count() - 1) / count_blocks(problem);
   return static_cast<int>(std::min<int64_t>(slice_index, problem.slice_count() - 1));
+}
+
+Result<void> validate_continued_step(const pb::Problem& problem) {
+  if (count_skipped_steps(problem) == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the run starts at step {}; expected a multiple of step_multiple={}",
+                    problem.first_step_index(), problem.step_multiple());
 }
 
 Result<void> validate_problem(const pb::Problem& problem) {

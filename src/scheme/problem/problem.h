@@ -22,6 +22,9 @@ int find_slice_index(const pb::Problem& problem, int64_t step_index);
 
 // Checks what needs no model: steps, slices, tolerance, schedule and the shapes of the inputs.
 Result<void> validate_problem(const pb::Problem& problem);
+// A continuation starts with a restart, so its first step must be a multiple of step_multiple.
+// validate_problem checks that once the problem has its initial state.
+Result<void> validate_continued_step(const pb::Problem& problem);
 
 // The limit for the input's values. That of a model's state may be lower.
 int64_t get_max_size_bytes(const pb::ModelInput& input);

@@ -1,0 +1,97 @@
+"""The limits that a model's shell or node has, and a node without temporary space."""
+
+import os
+import resource
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import pytest
+from support import faults
+from support.command_models import write_command_job
+from support.harness import Client, Cluster, wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.shell_models import write_job
+
+MIB = 1 << 20
+
+requires_large_stack = pytest.mark.skipif(
+    0 <= resource.getrlimit(resource.RLIMIT_STACK)[1] < 512 * MIB,
+    reason="the hard limit of the stack is under 512 MiB",
+)
+
+
+def make_limit_setter(limit_id: int, soft_limit: int) -> Callable[[], None]:
+    hard_limit = resource.getrlimit(limit_id)[1]
+    return lambda: resource.setrlimit(limit_id, (soft_limit, hard_limit))
+
+
+def test_command_does_not_inherit_the_soft_stack_limit(client: Client, tmp_path: Path) -> None:
+    job_path = write_job(tmp_path, "ulimit -s > restart.txt", {}, steps=2, slices=1)
+    set_limit = make_limit_setter(resource.RLIMIT_STACK, 4 * MIB)
+    client.run("serial", job_path, "--raw", tmp_path / "result", preexec_fn=set_limit)
+    hard_limit = subprocess.check_output(["sh", "-c", "ulimit -H -s"], text=True)
+    assert (tmp_path / "result/slice_00000/state/restart.txt").read_text() == hard_limit
+
+
+@requires_large_stack
+def test_plugin_has_a_large_stack_and_threads_of_the_usual_size(
+    model_environment: dict[str, str],
+    model_directory: Path,
+    make_job: Callable[..., Path],
+    tmp_path: Path,
+) -> None:
+    fine_body = """volatile char values[200 << 20];
+    for (long index = sizeof(values) - 1; index >= 0; index -= 1 << 20) values[index] = 1;
+    long attributes[16], size_bytes = 0;
+    int pthread_getattr_default_np(void*), pthread_attr_getstacksize(void*, long*);
+    pthread_getattr_default_np(attributes);
+    pthread_attr_getstacksize(attributes, &size_bytes);
+    if (size_bytes != 8 << 20) return 1;"""
+    compile_slab_plugin(model_directory, fine_body)
+    arguments = ["serial", make_job(**SLAB_JOB), "--raw", tmp_path / "result"]
+    set_limit = make_limit_setter(resource.RLIMIT_STACK, 4 * MIB)
+    Client(environment=model_environment).run(*arguments, preexec_fn=set_limit)
+
+
+def test_netcdf_files_are_read_under_a_file_size_limit(client: Client, tmp_path: Path) -> None:
+    """The limit is smaller than the client's own program."""
+    job_path = write_job(tmp_path, "cat source > a.nc", {}, steps=2, slices=1, state=["a.nc"])
+    with netCDF4.Dataset(tmp_path / "model/source", "w") as dataset:
+        dataset.history = "Friday"
+    set_limit = make_limit_setter(resource.RLIMIT_FSIZE, 8 * MIB)
+    client.run("serial", job_path, "--raw", tmp_path / "result", preexec_fn=set_limit)
+    assert b"Friday" not in (tmp_path / "result/slice_00000/state/a.nc").read_bytes()
+
+
+def test_full_temporary_directory_refuses_no_job(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(2)
+    mount_point = faults.mount_tmpfs(cluster, tmp_path / "temporary", "size=16m,nr_inodes=200")
+    for index in range(2):
+        cluster.kill_node(index)
+        cluster.start_node(index, {"TMPDIR": mount_point})
+    cluster.wait_until_connected()
+    gate_script = "[ $2 != 2 ] || sleep 1; echo $2 > restart.txt"
+    job_path = write_job(tmp_path, gate_script, {}, steps=2, slices=1)
+    first_id = cluster.submit(job_path)
+    job: dict[str, Any] = {"steps": 2, "slices": 1, "step_multiple": 2, "continue_from": first_id}
+    run_id = cluster.submit(write_command_job(tmp_path / "next.toml", job))
+    cluster.run("hold", run_id)
+    cluster.run("wait", first_id)
+    is_queued = cluster.get_status(run_id).get("awaits_predecessor")
+
+    for index in range(os.statvfs(mount_point).f_ffree):
+        (mount_point / f"filler-{index}").touch()
+    cluster.run("release", run_id)
+    error = cluster.run("submit", job_path, "--retry-timeout", 2, exit_code=3).stderr
+    assert "No space left" in error
+    assert "memory_bytes" not in error
+    if is_queued:
+        wait_until(lambda: "No space left" in str(cluster.get_status(run_id)))
+    for path in mount_point.glob("filler-*"):
+        path.unlink()
+    assert cluster.read_json("wait", run_id)["state"] == "complete"
