@@ -11,6 +11,9 @@ Only a difference in a variable's chunk format selects the other method; any fai
 
 **Rejected.** Tracing the model's writes, which would slow it. So a file system that fills and is freed within one poll, or a user's quota that is freed before the launch ends, is not seen.
 
+**Still open.** The kernel keeps no count of failed writes, so only a tracer sees one. It would stop the model at each write, and conflict with suspension and with the detection of stopped processes.
+A model that leaves a file short on purpose gives the same files and exit code. A repeated launch would tell them apart, at twice the work. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
+
 **Cost.** 200 calls of `statvfs` a second. A node with under 8 MiB and 1% free runs no launch.
 
 **Test.** `test_launch_on_a_full_file_system_fails`, `CanonicalFileTest.ReportsAFailedWriteInsteadOfChoosingAnotherLayout`.

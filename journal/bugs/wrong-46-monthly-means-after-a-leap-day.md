@@ -14,6 +14,11 @@ that slice and the next are compared. A continuation that is too short to test i
 
 **Cost.** See wrong-140. Such a run now fails at the first wrong slice. No key aligns slices with leap years, so it needs a chain of runs.
 
-**Remaining assumption.** A dependence that changes neither a name, a size nor a layout, at no declared calendar period, is not seen. The signature is tested twice for each series, so a size that varies for another reason uses up those tests.
+The number and names of the files have a signature of their own, since sizes that vary for another reason, as after compression, had used up the two tests.
+
+**Still open.** A dependence that changes neither a name, a size nor a layout, at no declared calendar period, is not seen.
+No cheap check can see it. Take a model that adds 1 in a launch that starts at step S, and a right one that adds 1 whenever it leaves step S. They write equal bytes in every launch but one that crosses S.
+So each boundary needs such a launch, from an earlier restart. A task has only its own start state, so that takes four times the work, or twice with one launch of the whole run.
+That launch was tried (wrong-321), and failed valid models (promise-352) and reported wrong slices first (wrong-423). A short continuation's start cannot be crossed at all, since no earlier state is at hand.
 
 **Test.** `RestartEvidenceTest.FindsTheRestartAfterALeapDay`, with and without `start_date`, and the random runs beside it.

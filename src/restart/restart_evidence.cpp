@@ -55,19 +55,27 @@ std::map<uint64_t, SeriesContent> group_by_series(std::span<const LaunchFile> ou
 // may have come before or after this slice's start, so both it and the next are compared. If those
 // pass, the phase does not matter. Returns whether this slice must be compared.
 bool track_phase(Series& series, int64_t step_count, const SeriesContent& content) {
-  if (series.regularity() != Series::REGULARITY_REGULAR) {
-    const bool is_shifted = series.regularity() == Series::REGULARITY_SHIFTED;
-    series.set_regularity(Series::REGULARITY_IRRELEVANT);
-    return is_shifted;
-  }
+  std::multiset<std::vector<int64_t>> name_entries;
+  for (const std::vector<int64_t>& entry : content.entries)
+    name_entries.emplace(entry.begin() + 1, entry.end());
   const auto signature = compute_hash<uint32_t>(fmt::to_string(fmt::join(content.entries, "")));
+  const auto name_signature = compute_hash<uint32_t>(fmt::to_string(fmt::join(name_entries, "")));
   if (series.signature_step_count() != step_count) {
     series.set_signature_step_count(step_count);
     series.set_signature(signature);
+    series.set_name_signature(name_signature);
   }
-  if (series.signature() == signature) return false;
-  series.set_regularity(Series::REGULARITY_SHIFTED);
-  return true;
+  bool is_shifted = false;
+  const auto advance_regularity = [&](Series::Regularity regularity, bool is_equal) {
+    if (regularity == Series::REGULARITY_REGULAR && is_equal) return regularity;
+    is_shifted |= regularity != Series::REGULARITY_IRRELEVANT;
+    return regularity == Series::REGULARITY_REGULAR ? Series::REGULARITY_SHIFTED
+                                                    : Series::REGULARITY_IRRELEVANT;
+  };
+  series.set_regularity(advance_regularity(series.regularity(), series.signature() == signature));
+  series.set_name_regularity(
+      advance_regularity(series.name_regularity(), series.name_signature() == name_signature));
+  return is_shifted;
 }
 
 }  // namespace

@@ -43,8 +43,9 @@ class RestartEvidenceTest : public testing::Test {
       content.temperatures.push_back(mean);
       text += fmt::format("{} {}\n", step, mean);
       if (form_ != OutputForm::kFileForEachMean) continue;
-      files.push_back(
-          write_text_file(request.directory / fmt::format("mean_{}", step), std::to_string(mean)));
+      const std::string padding(has_varying_size_ ? 1 + step % 7 : 0, '\0');
+      files.push_back(write_text_file(request.directory / fmt::format("mean_{}", step),
+                                      std::to_string(mean) + padding));
     }
     if (form_ == OutputForm::kFileForEachMean) return files;
     const std::filesystem::path path = request.directory / "mean_all";
@@ -118,6 +119,7 @@ class RestartEvidenceTest : public testing::Test {
   std::function<bool(int64_t)> ends_period_;
   OutputForm form_ = OutputForm::kFileForEachMean;
   bool saves_sums_ = false;
+  bool has_varying_size_ = false;         // Of kFileForEachMean, as if it were compressed.
   std::optional<int64_t> initial_value_;  // Each launch writes it as the mean of its first step.
   int64_t launched_step_count_ = 0;
 };
@@ -141,6 +143,12 @@ TEST_F(RestartEvidenceTest, ComparesTheFirstMeanOfAFileThatEachLaunchCreates) {
     // No concatenation of files with a header equals the file of one launch.
     EXPECT_EQ(run_slices(30, 24).empty(), form != OutputForm::kTextWithHeader);
   }
+}
+
+TEST_F(RestartEvidenceTest, FindsTheRestartAfterALeapDayAlthoughTheSizesVary) {
+  has_varying_size_ = true;
+  use_monthly_means({1897, 1, 1}, Calendar::Kind::kStandard, /*is_declared=*/false);
+  EXPECT_THAT(run_slices(365, 10), HasSubstr("restarting changes the model's outputs"));
 }
 
 TEST_F(RestartEvidenceTest, FindsTheRestartAfterALeapDay) {
