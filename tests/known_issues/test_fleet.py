@@ -1,9 +1,5 @@
 """The queue and the compute nodes of a cluster."""
 
-import os
-
-from support import faults
-from support.command_models import write_counter_job
 from support.harness import wait_until
 from support.run_records import restart_with_keys
 from support.scenarios import (

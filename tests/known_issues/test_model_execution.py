@@ -1,19 +1,10 @@
 """Limits, timeouts, checks and logs of a job's own model."""
 
 import re
-import resource
 
-import pytest
 import xarray
 from support.command_models import COUNTER_SCRIPT, write_counter_job
-from support.model_builders import SLAB_JOB
 from support.scenarios import assert_promise, known_issue
-
-
-
-@pytest.fixture
-def job_keys(tmp_path):
-    return SLAB_JOB | {"model": {"source": str(tmp_path / "slab.so")}}
 
 
 @known_issue("wrong-180")
