@@ -54,7 +54,8 @@ struct Node::Components {
         gossip(context, stored_state, neighbours, loads),
         copies(context, blobs, exchange, runs, scheduler),
         self_tester(context, runs, scheduler),
-        slices({context, blobs, exchange, executor, claimed_states}, runs, stored_state),
+        slices({context, blobs, exchange, executor, claimed_states, unreserved_space}, runs,
+               stored_state),
         queue(context),
         records(context, blobs, runs, copies, queue, stored_state),
         handover(context, neighbours, records),
@@ -153,6 +154,7 @@ struct Node::Components {
   BlobRestorer copies;
   SelfTester self_tester;
   ClaimedStateCounts claimed_states;
+  UnreservedSpace unreserved_space{context, loads};
   SliceHost slices;
   RunQueue queue;
   RecordService records;

@@ -33,6 +33,10 @@ constexpr Duration kMemberStopTime = std::chrono::milliseconds(1100);
 // Longer than the time between two polls of repeats_local_failures.
 constexpr Duration kRecentSuccessTime = std::chrono::seconds(2);
 
+bool launches_command(const ScheduledTask& task) {
+  return task.task.kind() == pb::TASK_KIND_FINE && has_command_model(task.job->problem());
+}
+
 }  // namespace
 
 Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
@@ -336,6 +340,8 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
     local_failures_.record_success(task->second.run->get_id());
     succeeded_at_ = context_.runtime.get_time();
   }
+  if (launches_command(task->second))
+    launch_limit_.record_success(context_.runtime.get_config().solve_slot_count);
   if (!result.outputs().empty())
     task->second.run->record_state_size(result.outputs(0).size_bytes());
   if (result.failure().empty()) record_solve_time(task->second, result.work());
@@ -366,6 +372,8 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
     local_failures_.record_failure(task->second.run->get_id(),
                                    task->second.get_active_time(context_.runtime.get_time()));
   }
+  if (failure == TaskFailure::kLocal && launches_command(task->second))
+    launch_limit_.record_failure(context_.runtime, count_started_launches());
   task->second.state = State::kQueued;
   finish(task_id, {.result = {}, .thief_name = {}, .failure = failure, .message = message});
 }
@@ -461,7 +469,25 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
     snapshot.push_back({task_id, get_key(task), std::max(task.get_slot_count(), 1),
                         task.state == State::kRunning, get_additional_memory_bytes(task, gangs)});
   }
+  apply_launch_limit(snapshot);
   return snapshot;
+}
+
+int Scheduler::count_started_launches() const {
+  return static_cast<int>(std::ranges::count_if(tasks_, [](const auto& entry) {
+    return entry.second.has_started() && launches_command(entry.second);
+  }));
+}
+
+void Scheduler::apply_launch_limit(std::vector<TaskSnapshot>& snapshot) const {
+  if (std::cmp_less(tasks_.size(), launch_limit_.get_limit())) return;
+  int free_count = launch_limit_.get_limit() - count_started_launches();
+  std::ranges::stable_sort(snapshot, std::less(), &TaskSnapshot::key);
+  for (const TaskSnapshot& entry : std::exchange(snapshot, {})) {
+    const ScheduledTask& task = tasks_.at(entry.task_id);
+    if (task.has_started() || !launches_command(task) || free_count-- > 0)
+      snapshot.push_back(entry);
+  }
 }
 
 void Scheduler::vacate_slots(TaskId task_id) {
@@ -479,6 +505,7 @@ void Scheduler::occupy_slots(TaskId task_id) {
   if (std::exchange(task.state, State::kRunning) == State::kSuspended)
     return environment.resume_task(task_id);
   task.started_at = task.resumed_at;
+  if (launches_command(task)) launch_limit_.record_start(count_started_launches());
   if (task.is_member()) {
     // The gang's other members need no further memory.
     schedule_call_.request();

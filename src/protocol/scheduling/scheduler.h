@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "protocol/scheduling/fair_share.h"
+#include "protocol/scheduling/launch_limit.h"
 #include "protocol/scheduling/local_failures.h"
 #include "protocol/scheduling/scheduled_task.h"
 #include "protocol/slots/slot_ledger.h"
@@ -99,6 +100,9 @@ class Scheduler {
   void promote_repair();
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
+  int count_started_launches() const;
+  // Removes the unstarted tasks of command models that exceed launch_limit_.
+  void apply_launch_limit(std::vector<TaskSnapshot>& snapshot) const;
   // The memory of each gang that has a started member.
   using GangMemory = std::map<std::pair<const Run*, int>, int64_t>;
   GangMemory list_started_gangs() const;
@@ -120,6 +124,7 @@ class Scheduler {
   TaskId last_task_id_ = 0;
   FairShare shares_;
   LocalFailures local_failures_;
+  LaunchLimit launch_limit_;
   Instant succeeded_at_ = kDistantPast;  // Of the latest task other than a self-test.
   double solve_time_ratio_ = 0;
   int64_t reserved_memory_bytes_ = 0;

@@ -354,8 +354,15 @@ bool Slice::is_backing_off() const {
                             run_->get_state_size_bytes());
 }
 
+bool Slice::awaits_unreserved_space() const {
+  return has_command_model(run_->get_problem()) && !is_saved() && !computation_->has_tasks() &&
+         !computation_->get_output().certificate &&
+         services_.unreserved_space.is_exceeded_by(kRequiredCopyCount *
+                                                   run_->get_state_size_bytes());
+}
+
 bool Slice::must_wait_for_space() const {
-  if (is_backing_off()) return true;
+  if (is_backing_off() || awaits_unreserved_space()) return true;
   // A transfer in progress has claimed the space for the task that awaits it.
   if (is_saved() || computation_->is_fetching()) return false;
   const int64_t free_bytes = context_.runtime.get_environment().get_free_disk_bytes();
@@ -397,6 +404,8 @@ void Slice::detect_stall() {
     supervisor_.record_progress();
   } else if (is_backing_off()) {
     supervisor_.report_space_backoff();
+  } else if (awaits_unreserved_space()) {
+    supervisor_.report_reserved_space();
   } else {
     const bool awaits_other_claims =
         space_claim_.count_other_bytes(run_->get_state_size_bytes()) > 0 && !has_frontier_claim_ &&

@@ -74,6 +74,7 @@ class Slice {
   // Whether the slice has repeatedly filled this node's disk, which it now leaves to other runs.
   bool is_backing_off() const;
   bool must_wait_for_space() const;
+  bool awaits_unreserved_space() const;
   // 0 unless this is a compute node, and all earlier slices have accepted.
   int count_unsaved_predecessors() const;
   bool is_beyond_backlog() const;

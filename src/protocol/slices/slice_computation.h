@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/execution/task_executor.h"
+#include "protocol/runs/unreserved_space.h"
 #include "protocol/slices/slice_links.h"
 #include "protocol/slices/space_claim.h"
 #include "scheme/machines/slice_machine.h"
@@ -21,6 +22,7 @@ struct SliceServices {
   BlobExchange& exchange;
   TaskExecutor& executor;
   ClaimedStateCounts& claimed_states;
+  UnreservedSpace& unreserved_space;
 };
 
 // One pass is `begin_pass`, any number of calls that require something, then `end_pass`. Whatever a

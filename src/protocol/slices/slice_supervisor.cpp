@@ -119,6 +119,18 @@ void SliceSupervisor::report_space_backoff() {
   context_.health.decline_slice(std::move(decline));
 }
 
+void SliceSupervisor::report_reserved_space() {
+  record_progress();
+  pb::DeclinedSlice decline = get_own_decline();
+  const std::string cause = fmt::format(
+      "slice_index={} needs disk space that other runs have reserved; it waits until they end, or "
+      "until runs are deleted or storage nodes are added",
+      slice_index_);
+  if (decline.stall_cause() == cause) return;
+  set_stall_cause(decline, cause);
+  context_.health.decline_slice(std::move(decline));
+}
+
 void SliceSupervisor::set_stall_cause(pb::DeclinedSlice& decline, const std::string& cause) const {
   context_.runtime.write_log(LogLevel::kWarning, "run_id={} is stalled: {}", run_.get_id(), cause);
   decline.set_saved_count(run_.get_progress().saved_count());

@@ -26,6 +26,8 @@ class SliceSupervisor {
   void check_stall(pb::SliceActivity::Phase phase, bool is_blocking);
   // Declines the slice, so that it moves to a node that has not tried it, and names the cause.
   void report_space_backoff();
+  // The slice stays here, since no other node could save it either.
+  void report_reserved_space();
 
  private:
   // This node's entry for the slice, or a new one.

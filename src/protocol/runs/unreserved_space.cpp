@@ -1,0 +1,62 @@
+#include "protocol/runs/unreserved_space.h"
+
+#include <algorithm>
+#include <string>
+
+#include "protocol/membership/run_control.h"
+#include "scheme/selection/model_id.h"
+
+namespace parareal {
+namespace {
+
+constexpr Intervals kRecountPeriod{1};
+
+}  // namespace
+
+bool UnreservedSpace::is_exceeded_by(int64_t size_bytes) {
+  const std::optional<int64_t> free_bytes = count_free_bytes();
+  // This total has all runs, and needs no pass over them.
+  if (!free_bytes || size_bytes <= *free_bytes - context_.catalog.get_active_storage_bytes())
+    return false;
+  if (context_.runtime.restart_if_elapsed(counted_at_, kRecountPeriod))
+    reserved_bytes_ = count_reserved_bytes();
+  return reserved_bytes_ > 0 && size_bytes > *free_bytes - reserved_bytes_;
+}
+
+// A node that is down counts with its last sample, since the runs were admitted with its space.
+std::optional<int64_t> UnreservedSpace::count_free_bytes() const {
+  int64_t size_bytes = 0;
+  for (const pb::Member* member : context_.membership.get_roster()) {
+    if (member->mode() != pb::NODE_MODE_ACTIVE) continue;
+    const int64_t free_bytes = member->name() == context_.runtime.get_name()
+                                   ? context_.runtime.get_environment().get_free_disk_bytes()
+                                   : loads_.get_sample(*member).free_disk_bytes();
+    if (free_bytes == 0 && !member->process().is_disk_full()) return std::nullopt;
+    size_bytes += free_bytes;
+  }
+  return size_bytes;
+}
+
+int64_t UnreservedSpace::count_reserved_bytes() const {
+  int64_t size_bytes = 0;
+  int64_t queued_size_bytes = 0;
+  bool has_started_run = false;
+  for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *context_.catalog.find(run_id);
+    pb::Problem problem;
+    if (!problem.ParseFromString(summary.index_entry().requirements()) ||
+        has_command_model(problem) ||
+        std::ranges::all_of(summary.holders(), [&](const pb::NodeReference& holder) {
+          return context_.membership.is_retired(holder);
+        })) {
+      continue;
+    }
+    const bool is_queued = awaits_queue(summary) && !is_held(summary);
+    (is_queued ? queued_size_bytes : size_bytes) += summary.storage_bytes();
+    has_started_run |= !is_queued && !is_held(summary);
+  }
+  // Otherwise the queued runs may be waiting for the command runs to end.
+  return size_bytes + (has_started_run ? queued_size_bytes : 0);
+}
+
+}  // namespace parareal

@@ -1,0 +1,51 @@
+"""The disk space of command runs, which no admission can know."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from support import faults
+from support.compute_nodes import start_compute_nodes
+from support.harness import Cluster, wait_until
+from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB
+from support.shell_models import write_job
+
+
+def test_runs_whose_launches_fit_one_at_a_time_complete(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    script = (
+        "head -c 14000000 /dev/zero > scratch; sleep 0.3; head -c 10000000 /dev/zero >> scratch"
+    )
+    cluster = start_cluster(2, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+    job_path = write_job(tmp_path, f"{script}; echo $2 > restart.txt", {}, steps=1, slices=1)
+    run_ids = [cluster.submit(job_path) for _ in range(3)]
+    cluster.environment["TMPDIR"] = faults.mount_tmpfs(cluster, tmp_path / "temporary", "size=32m")
+    start_compute_nodes(cluster, 1, slot_count=3)
+    for run_id in run_ids:
+        cluster.wait_for_state(run_id, "complete")
+
+
+@pytest.mark.parametrize("has_compute_node", [False, True])
+def test_command_run_waits_for_the_space_that_another_run_has_reserved(
+    start_cluster: Callable[..., Cluster], has_compute_node: bool, tmp_path: Path
+) -> None:
+    cluster = start_cluster(2, "--solve-slots", int(not has_compute_node), *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0, 1)
+    job = SLEEPING_JOB | {"slices": 16, "model": {"grid": [128, 128, 8]}}
+    reserving_id = cluster.submit_by_http(job)
+    cluster.run("hold", reserving_id)
+    if has_compute_node:
+        start_compute_nodes(cluster, 1)
+    # Two copies of the states have 100 MB. The disks have 140 MB, and the other run half of that.
+    script = "sleep 0.3; printf '%5000000d' $2 > restart.txt"
+    run_id = cluster.submit(write_job(tmp_path, script, {}, steps=10, slices=10))
+    wait_until(lambda: "reserved" in cluster.get_status(run_id).get("stall_cause", ""))
+    status = cluster.send_request(0, "GET", "/v1/cluster").body
+    nodes = [node for node in status["nodes"] if node.get("role") != "compute"]
+    free_bytes = sum(node["free_disk_bytes"] for node in nodes)
+    # Another node's sample may lack the last two slices.
+    assert free_bytes > status["reserved_disk_bytes"] - 20 * faults.MIB
+
+    cluster.run("cancel", reserving_id)
+    cluster.wait_for_state(run_id, "complete")
