@@ -23,8 +23,6 @@ A chunk that a program overwrites without touching the metadata is not detected,
 
 The first fix left two forms. `fetch` cannot know a stored job's local inputs, so no command now replaces a NetCDF file that parareal did not write. An empty or unreadable file is still replaced.
 
-Every writer of a Zarr result stores `.zmetadata` last. A later chunk whose bytes differ from the new result's refuses the commit. That also covers the stores of 0.5.0 and delivered ones, which a manifest would not.
-
-**Cost.** A store that was copied without its times may refuse another result, and an edit before such a copy can be missed. The check follows the download or solve.
+A Zarr result now has a digest of its chunks, which is checked before it is replaced ([loss-500](loss-500-copied-zarr-destination.md)).
 
 **Test.** `tests/cli/test_kept_results.py`.

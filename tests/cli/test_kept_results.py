@@ -1,7 +1,7 @@
 """A failed solve keeps its finished slices, and no result replaces what the user still needs."""
 
+import json
 import re
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -43,17 +43,29 @@ def test_result_in_the_models_directory_can_be_written_again(client, tmp_path):
     assert (tmp_path / "counter/result/slice_00003/state/restart.txt").read_text() == "16\n"
 
 
-def test_fetch_keeps_a_chunk_that_the_user_has_changed(cluster, make_job, tmp_path):
+@pytest.mark.parametrize("has_digest", [True, False])
+def test_only_unchanged_zarr_chunks_are_replaced(cluster, make_job, tmp_path, has_digest):
     run_id = cluster.complete_run(make_job(**TINY_JOB))
     path = tmp_path / "a.zarr"
-    cluster.run("fetch", run_id, "--output", tmp_path / "original.zarr")
-    shutil.copytree(tmp_path / "original.zarr", path, copy_function=shutil.copy)
+
+    def write_earlier_result():
+        cluster.run("serial", make_job(**TINY_JOB | {"steps": 80}), "--output", path)
+        if not has_digest:
+            metadata = json.loads((path / ".zmetadata").read_text())
+            del metadata["parareal_chunks_sha256"]
+            (path / ".zmetadata").write_text(json.dumps(metadata, separators=(",", ":")))
+        time.sleep(0.05)  # Longer than a tick of the file system's clock.
+        return max((path / "temperature").glob("[0-9]*"))
+
+    chunk_path = write_earlier_result()
+    if has_digest:
+        chunk_path.touch()  # As `cp -r` may.
     cluster.run("fetch", run_id, "--output", path)
-    time.sleep(0.05)  # Longer than a tick of the file system's clock.
-    chunk_path = max((path / "temperature").glob("[0-9]*"))
-    chunk_path.write_bytes(b"changed by the user")
+    write_earlier_result().write_bytes(b"changed by the user")
     assert "was modified" in cluster.run("fetch", run_id, "--output", path, exit_code=2).stderr
     assert chunk_path.read_bytes() == b"changed by the user"
+    # This solve would outlast the test.
+    cluster.run("serial", make_job(**TINY_JOB | {"steps": 10**10}), "--output", path, exit_code=2)
 
 
 @pytest.mark.parametrize("option", ["--output", "--restart"])

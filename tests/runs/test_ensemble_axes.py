@@ -47,3 +47,12 @@ def test_members_with_different_steps_share_equal_times(cluster, tmp_path, has_m
     cluster.run("fetch", *options)
     result = xarray.load_dataset(tmp_path / "study.nc", decode_times=False)
     assert result.sizes["time"] == 10 and np.isfinite(result.ocean_heat_content).all()
+
+
+def test_ensemble_without_a_members_step_is_partial(cluster, make_job, tmp_path):
+    job_path = make_job(slices=4, ensemble={"values": {"steps": [40, 80]}})
+    status, _ = cluster.read_json_lines("run", job_path)
+    options = ["--ensemble", status["ensemble"]["ensemble_id"], "--output", tmp_path / "study.nc"]
+    for step_index, expected_status in ((40, "complete"), (60, "partial")):
+        cluster.run("fetch", *options, "--partial", "--step", step_index)
+        assert xarray.load_dataset(tmp_path / "study.nc").result_status == expected_status

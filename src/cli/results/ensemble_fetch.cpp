@@ -157,6 +157,7 @@ Result<std::vector<MemberResult>> fetch_members(ClusterClient& client, const Fet
   };
   RETURN_IF_ERROR(run_in_parallel(static_cast<int>(statuses.size()), thread_count, fetch_member));
   if (missing_step_error && fetched_count == 0) return *missing_step_error;
+  if (missing_step_error) summary["partial"] = true;
   summary["error_bound"] = error_bound;
   return members;
 }

@@ -2,12 +2,16 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cstdio>
+#include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "cli/support/file_digest.h"
+#include "cli/support/interrupt.h"
 #include "cli/support/temporary_paths.h"
 #include "common/file.h"
 
@@ -17,6 +21,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxMetadataSizeBytes = size_t{256} << 20;
+// In .zmetadata, beside the documents.
+constexpr const char* kChunksDigestKey = "parareal_chunks_sha256";
+
+using ChunkDigests = std::map<std::string, Digest>;  // By key.
 
 // Returns null unless `text` has the encoding of ZarrFile: sorted keys, and no white space.
 nlohmann::json parse_own_metadata(const std::string& text) {
@@ -63,26 +71,52 @@ Result<void> check_replaceable(const fs::path& path) {
                     path.string());
 }
 
-// Every writer of a result stores .zmetadata last, so a later chunk is another program's, or a
-// copy. Fails if there is one, unless the directory `new_path` has the same bytes.
-Result<void> check_chunks_are_unchanged(const fs::path& path, const fs::path& new_path) {
-  std::error_code error;
-  const fs::file_time_type end_time = fs::last_write_time(path / ".zmetadata", error);
-  if (error) return {};
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
-    if (!entry.is_regular_file() || !is_chunk_file(entry) || entry.last_write_time() <= end_time)
-      continue;
-    const Result<Digest> digest = compute_file_digest(entry);
-    RETURN_IF_ERROR(digest);
-    const Result<Digest> new_digest =
-        compute_file_digest(new_path / entry.path().lexically_relative(path));
-    if (new_digest && *new_digest == *digest) continue;
-    return make_error(ErrorCode::kConflict,
-                      "the chunk {} was modified after --output had written it; move or delete {}, "
-                      "or choose another path",
-                      entry.path().string(), path.string());
+Digest combine_chunk_digests(const ChunkDigests& digests) {
+  DigestBuilder builder;
+  for (const auto& [key, digest] : digests) {
+    builder.append(std::as_bytes(std::span(key.c_str(), key.size() + 1)));
+    builder.append(std::as_bytes(std::span(digest)));
   }
-  return {};
+  return builder.finish();
+}
+
+std::vector<fs::path> list_chunks(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (!fs::is_directory(directory)) return paths;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    if (entry.is_regular_file() && is_chunk_file(entry)) paths.push_back(entry);
+  }
+  return paths;
+}
+
+bool has_later_chunk(const fs::path& directory, fs::file_time_type time) {
+  return std::ranges::any_of(list_chunks(directory), [&](const fs::path& path) {
+    return fs::last_write_time(path) > time;
+  });
+}
+
+// `path` has passed check_replaceable.
+Result<void> check_chunks_are_unchanged(const fs::path& path) {
+  const Result<std::string> text = read_file(path / ".zmetadata", kMaxMetadataSizeBytes);
+  if (!text) return {};
+  const nlohmann::json metadata = parse_own_metadata(*text);
+  if (metadata.contains(kChunksDigestKey)) {
+    ChunkDigests digests;
+    for (const fs::path& chunk_path : list_chunks(path)) {
+      RETURN_IF_ERROR(check_interrupt());
+      const Result<Digest> digest = compute_file_digest(chunk_path);
+      RETURN_IF_ERROR(digest);
+      digests[chunk_path.lexically_relative(path)] = *digest;
+    }
+    if (metadata.at(kChunksDigestKey) == format_hex(combine_chunk_digests(digests))) return {};
+  } else if (!has_later_chunk(path, fs::last_write_time(path / ".zmetadata"))) {
+    // A delivery and release 0.5.0 write no digest, but they write .zmetadata last.
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "a chunk of {} was modified after the result had been written; move or delete "
+                    "the result, or choose another path",
+                    path.string());
 }
 
 class ZarrDirectory final : public ZarrDestination {
@@ -94,9 +128,10 @@ class ZarrDirectory final : public ZarrDestination {
     fs::remove_all(temporary_path_, ignored_error);
   }
 
-  Result<void> create_temporary_directory() const {
+  Result<void> create_temporary_directory() {
     register_temporary_path(temporary_path_);
     if (mkdir(temporary_path_.c_str(), 0777) != 0) return make_errno_error("create", path_);
+    start_time_ = fs::last_write_time(temporary_path_);
     return {};
   }
 
@@ -110,12 +145,22 @@ class ZarrDirectory final : public ZarrDestination {
       return make_errno_error("create", path.parent_path());
     }
     RETURN_IF_ERROR(write_new_file(path, std::as_bytes(std::span(chunk.content)), 0666));
+    if (is_chunk_file(path)) {
+      Digest digest = compute_digest(chunk.content);
+      const std::lock_guard lock(mutex_);
+      chunk_digests_[chunk.key] = std::move(digest);
+    }
     return sync_path(path);
   }
 
   Result<void> write_metadata(const std::vector<ZarrObject>& objects) override {
     std::set<fs::path> directories;
-    for (const ZarrObject& object : objects) {
+    for (ZarrObject object : objects) {
+      if (object.key == ".zmetadata") {
+        nlohmann::json metadata = nlohmann::json::parse(object.content);
+        metadata[kChunksDigestKey] = format_hex(combine_chunk_digests(chunk_digests_));
+        object.content = format_zarr_metadata(metadata);
+      }
       RETURN_IF_ERROR(write_chunk(object));
       directories.insert((temporary_path_ / object.key).parent_path());
     }
@@ -126,7 +171,7 @@ class ZarrDirectory final : public ZarrDestination {
   // RENAME_EXCHANGE would be atomic, but network file systems lack it.
   Result<void> commit() override {
     RETURN_IF_ERROR(check_replaceable(path_));
-    RETURN_IF_ERROR(check_chunks_are_unchanged(path_, temporary_path_));
+    if (has_later_chunk(path_, start_time_)) RETURN_IF_ERROR(check_chunks_are_unchanged(path_));
     const fs::path replaced_path = add_temporary_suffix(path_);
     if (std::rename(path_.c_str(), replaced_path.c_str()) != 0 && errno != ENOENT)
       return make_errno_error("rename", path_);
@@ -144,6 +189,9 @@ class ZarrDirectory final : public ZarrDestination {
  private:
   fs::path path_;
   const fs::path temporary_path_;
+  fs::file_time_type start_time_;  // By the file system's clock.
+  std::mutex mutex_;
+  ChunkDigests chunk_digests_;
 };
 
 }  // namespace
@@ -157,6 +205,7 @@ Result<RenamableFile> create_zarr_directory(const fs::path& path) {
   // rename would replace a symbolic link.
   auto directory = std::make_shared<ZarrDirectory>(fs::weakly_canonical(fs::absolute(path)));
   RETURN_IF_ERROR(directory->create_temporary_directory());
+  RETURN_IF_ERROR(check_chunks_are_unchanged(path));
   return RenamableFile{create_zarr_file(directory),
                        std::bind_front(&ZarrDirectory::set_path, directory.get())};
 }
