@@ -407,6 +407,8 @@ paths:
       operationId: planJobs
       x-access: analyst
       summary: Validates jobs, and predicts finish time, work and storage beside the active runs.
+      description: >
+        Without `solve_slots` and `job=1`, it refuses a job that fits no node, as a submission does.
       parameters:
         - name: sample
           in: query
@@ -518,7 +520,8 @@ paths:
       summary: Submits a job.
       description: >
         The same job with the same request_id is the same run. Another job with that request_id
-        gets 409.
+        gets 409. A repetition may add `ensemble` to a run without one, or keys to its `settings`.
+        With `ensemble`, the request ID of a member's retry gives that retry, if it has the job.
       requestBody:
         required: true
         content:
@@ -665,8 +668,8 @@ paths:
       x-access: owner
       summary: Makes a new run of a failed or cancelled one, which reuses its saved slices.
       description: >
-        Also retries the continuations that waited for the run, recursively. Repeating the request
-        gives the same runs. Any other run gets 409.
+        Also retries the continuations that waited for the run, recursively, with their holds.
+        Repeating the request gives the same runs. Any other run gets 409.
       requestBody:
         content:
           application/json:
