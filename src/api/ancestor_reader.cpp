@@ -15,12 +15,14 @@ struct AncestorReader::Search {
   std::vector<pb::UnfinishedAncestor> pending_ancestors{};
   std::set<std::tuple<std::string, bool, bool>> visited_keys{};
 
-  void add_ancestors(const Ancestors& ancestors) {
-    for (const pb::UnfinishedAncestor& ancestor : ancestors) {
+  // `error_bound` is that of the slice through which the run rests on the owner of `ancestors`.
+  void add_ancestors(const Ancestors& ancestors, double error_bound) {
+    for (pb::UnfinishedAncestor ancestor : ancestors) {
+      if (ancestor.is_retry_source()) ancestor.set_error_bound(error_bound);
       if (visited_keys
               .emplace(ancestor.run_id(), ancestor.error_bound() > 0, ancestor.is_retry_source())
               .second) {
-        pending_ancestors.push_back(ancestor);
+        pending_ancestors.push_back(std::move(ancestor));
       }
     }
   }
@@ -29,7 +31,7 @@ struct AncestorReader::Search {
 void AncestorReader::add_ancestor_failure(pb::RunStatus run,
                                           const Callback<pb::RunStatus>& callback) {
   const auto search = std::make_shared<Search>(std::move(run), callback);
-  search->add_ancestors(search->run.unfinished_ancestors());
+  search->add_ancestors(search->run.unfinished_ancestors(), /*error_bound=*/1);
   continue_search(search);
 }
 
@@ -39,7 +41,7 @@ void AncestorReader::continue_search(const std::shared_ptr<Search>& search) {
     search->pending_ancestors.pop_back();
     if (const auto entry = final_ancestors_.find(ancestor.run_id());
         entry != final_ancestors_.end()) {
-      search->add_ancestors(entry->second);
+      search->add_ancestors(entry->second, ancestor.error_bound());
       continue;
     }
     pb::ClientRequest request;
@@ -69,7 +71,7 @@ void AncestorReader::handle_ancestor(const std::shared_ptr<Search>& search,
   }
   if (run.state() == pb::RUN_STATE_COMPLETE)
     final_ancestors_[ancestor.run_id()] = run.unfinished_ancestors();
-  search->add_ancestors(run.unfinished_ancestors());
+  search->add_ancestors(run.unfinished_ancestors(), ancestor.error_bound());
   continue_search(search);
 }
 

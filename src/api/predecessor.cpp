@@ -152,7 +152,7 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
     if (!ancestor.is_retry_source()) *job.add_unfinished_ancestors() = ancestor;
   }
   if (job.awaits_predecessor() || predecessor->state() == pb::RUN_STATE_COMPLETE) return;
-  if (predecessor->state() != pb::RUN_STATE_RUNNING && bound) return;
+  // The retry of an ended predecessor may yet disprove its slices.
   pb::UnfinishedAncestor& ancestor = *job.add_unfinished_ancestors();
   ancestor.set_run_id(predecessor->run_id());
   ancestor.set_error_bound(job.inherited_error_bound());

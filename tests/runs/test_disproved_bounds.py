@@ -7,7 +7,7 @@ from typing import Any
 
 import netCDF4
 import pytest
-from support.harness import Cluster, write_job
+from support.harness import Cluster, wait_until, write_job
 from support.stores import configure_stores
 from support.zarr_results import open_zarr
 
@@ -149,6 +149,17 @@ def test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery(
     for method, path in (("GET", "/v1/ensembles/later"), ("POST", "/v1/ensembles/later/cancel")):
         members = cluster.send_request(0, method, path).body["members"]
         assert [member["error_bound"] for member in members] == [NO_BOUND] * 2
+
+
+def test_failed_retry_withdraws_the_bounds_of_its_source(cluster: Cluster, tmp_path: Path) -> None:
+    first_id = start_held_run(cluster, tmp_path)
+    cluster.run("cancel", first_id)
+    later_id = cluster.complete_run(write_continuation(tmp_path, {"run": first_id, "slice": 1}))
+    assert cluster.get_status(later_id)["error_bound"] < 1
+    retry_id = cluster.read_json("retry", first_id, "--request-id", f"again-{first_id}")["run_id"]
+    cluster.wait_for_state(retry_id, "failed")
+    for run_id in (first_id, later_id):
+        wait_until(lambda run_id=run_id: cluster.get_status(run_id)["error_bound"] == NO_BOUND)
 
 
 @pytest.mark.parametrize("bound", ["np.inf", "1e300"])

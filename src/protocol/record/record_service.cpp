@@ -639,6 +639,7 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   pb::ClientResponse response;
   *response.mutable_run() =
       make_run_status(context_.membership, state, *saved_count, request.get_run());
+  retries_.add_ended_retries(*response.mutable_run());
   return response;
 }
 

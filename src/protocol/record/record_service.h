@@ -9,6 +9,7 @@
 #include "protocol/queue/run_queue.h"
 #include "protocol/record/record_replica.h"
 #include "protocol/record/record_verifier.h"
+#include "protocol/record/retry_index.h"
 #include "protocol/record/unloaded_records.h"
 
 namespace parareal {
@@ -72,6 +73,7 @@ class RecordService {
   void send_response(const Caller& caller, pb::ClientResponse response);
 
   NodeContext& context_;
+  RetryIndex retries_{context_.catalog};
   BlobTable& blobs_;
   BlobRestorer& copies_;
   RunQueue& queue_;

@@ -1,0 +1,47 @@
+#include "protocol/record/retry_index.h"
+
+#include <functional>
+
+#include "common/run_id.h"
+
+namespace parareal {
+
+RetryIndex::RetryIndex(Catalog& catalog) : catalog_(catalog) {
+  for (const auto& [run_id, summary] : catalog.get_table().get_entries()) add_summary(summary);
+  catalog.add_listener(std::bind_front(&RetryIndex::add_summary, this));
+}
+
+void RetryIndex::add_summary(const pb::RunSummary& summary) {
+  const pb::RetrySource& source = summary.index_entry().retry_source();
+  if (source.reused_slice_count() > 0 &&
+      (summary.state() == pb::RUN_STATE_FAILED || summary.state() == pb::RUN_STATE_CANCELLED)) {
+    retry_ids_[source.run_id()].insert(summary.run_id());
+  }
+}
+
+void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
+  if (run.state() == pb::RUN_STATE_COMPLETE || run.accepted_count() == 0) return;
+  std::set<std::string> source_ids = {run.run_id()};
+  if (run.retry_source().reused_slice_count() > 0) source_ids.insert(run.retry_source().run_id());
+  std::set<std::string> run_ids;
+  for (const std::string& source_id : source_ids) {
+    if (const auto entry = retry_ids_.find(source_id); entry != retry_ids_.end())
+      run_ids.insert(entry->second.begin(), entry->second.end());
+    // A tombstone names no source, but the default request ID of a retry does.
+    for (const pb::RunSummary* retry =
+             catalog_.find(compute_run_id(format_retry_request_id(source_id)));
+         retry != nullptr;
+         retry = catalog_.find(compute_run_id(format_retry_request_id(retry->run_id())))) {
+      if (!retry->disproving_failure_code().empty()) run_ids.insert(retry->run_id());
+    }
+  }
+  run_ids.erase(run.run_id());
+  for (const std::string& run_id : run_ids) {
+    pb::UnfinishedAncestor& retry = *run.add_unfinished_ancestors();
+    retry.set_run_id(run_id);
+    retry.set_error_bound(1);
+    retry.set_is_retry_source(true);
+  }
+}
+
+}  // namespace parareal

@@ -1,0 +1,29 @@
+// The retries that have imported a run's slices and have not completed. Their failures disprove
+// those slices in every run that has them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "protocol/client.pb.h"
+#include "protocol/membership/catalog.h"
+
+namespace parareal {
+
+class RetryIndex {
+ public:
+  explicit RetryIndex(Catalog& catalog);
+  RetryIndex(const RetryIndex&) = delete;
+
+  // Unless the run is complete, adds those of it and of its own source to its unfinished_ancestors.
+  void add_ended_retries(pb::RunStatus& run) const;
+
+ private:
+  void add_summary(const pb::RunSummary& summary);
+
+  const Catalog& catalog_;
+  std::map<std::string, std::set<std::string>> retry_ids_;  // By the source's run ID.
+};
+
+}  // namespace parareal
