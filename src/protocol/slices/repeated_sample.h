@@ -1,7 +1,8 @@
 // Tests during a run that a bundled model gives equal bits in different processes.
 //
 // A few slices solve their first steps twice more, from their accepted start state: once in any
-// worker, and then in a new one, on another node if one accepts it.
+// worker, and then in a new one, on another node if one accepts it. That worker extends the test,
+// as scheme/model/sample_repetition.h describes.
 //
 // Invariants:
 // - A sampled slice is reported to the record only after both solves agree, so no run completes
