@@ -6,8 +6,8 @@
 
 **Cause.** The saved state lacked the file, and every check of the continuation started from that state.
 
-**Fix.** That of wrong-350: the state keeps the file. A continuation of one slice has no restart of its own, and cannot tell which start files are old. If its state carries any, it tests a further slice after its end.
+**Fix.** That of wrong-350: the state keeps the file. Its first check of such files, a further slice after the end, was replaced: see wrong-520.
 
-**Cost.** Two or three more slices for such a continuation. It can be refused although only its successor would be wrong.
+**Cost.** See wrong-350.
 
 **Test.** `test_continuation_gets_the_old_restart_files_of_its_predecessor`, `test_continuation_of_one_slice_that_opens_an_old_restart_file_is_refused`.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "command/carried_file_list.h"
 #include "host/scratch_directory.h"
 
 namespace parareal {
@@ -47,9 +48,9 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
   RETURN_IF_ERROR(directory);
   launch->scratch_directory_ = *directory;
   launch->log_files_ = {{"standard output", *directory / "output"}};
-  Result<StagedFiles> staged_files =
-      create_work_directory(launch->get_work_directory(), image, launch->plan_, launch->variables_,
-                            start_state, *state_names, overrides.is_omitted);
+  Result<StagedFiles> staged_files = create_work_directory(
+      launch->get_work_directory(), image, launch->plan_, launch->variables_, start_state,
+      *state_names, overrides.is_omitted, launch->carries_files_);
   RETURN_IF_ERROR(staged_files);
   launch->staged_files_ = *std::move(staged_files);
   return launch;
@@ -78,6 +79,7 @@ Result<void> Launch::classify_written_files() {
   Result<std::map<std::string, FileChange>> changes =
       list_file_changes(get_work_directory(), staged_files_);
   RETURN_IF_ERROR(changes);
+  changes->erase(restart::kCarriedFileListName);
   const auto is_copied = [](const auto& entry) { return entry.second == FileChange::kCopied; };
   if (!carries_files_) std::erase_if(*changes, is_copied);
   for (const auto& [name, change] : *changes) {
@@ -118,7 +120,14 @@ Result<void> Launch::carry_start_files(std::map<std::string, FileChange>& change
                         read_name);
     }
   }
-  return {};
+  std::vector<ArchiveSource> carried_files;
+  for (const StateFile& file : state_files_) {
+    if (file.is_carried) carried_files.push_back({file.name, file.path});
+  }
+  if (carried_files.empty()) return {};
+  const std::filesystem::path path = scratch_directory_ / restart::kCarriedFileListName;
+  state_files_.push_back({{restart::kCarriedFileListName, path}, /*is_carried=*/true});
+  return write_carried_file_list(path, carried_files, kMaxStagedFileTimeS);
 }
 
 void Launch::forward_log_files() const {

@@ -43,6 +43,7 @@ class Launch {
   // The first has the command's standard output and error, and exists from the start of `run` on.
   const std::vector<ArchiveSource>& list_log_files() const { return log_files_; }
 
+  const StagedFiles& get_staged_files() const { return staged_files_; }
   bool is_first_version() const { return is_first_version_; }
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }

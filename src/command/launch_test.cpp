@@ -41,7 +41,7 @@ TEST(LaunchTest, GivesAStoredProblemTheStatesOfItsVersion) {
     EXPECT_THAT(list_state_names("command", has_initial_version),
                 UnorderedElementsAre("restart_b"));
     EXPECT_THAT(list_state_names(kCommandModelVersion, has_initial_version),
-                UnorderedElementsAre("restart_a", "restart_b"));
+                UnorderedElementsAre("restart_a", "restart_b", restart::kCarriedFileListName));
   }
 }
 

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
-#include <set>
 #include <thread>
 
 #include "command/archive.h"
+#include "command/carried_file_list.h"
 #include "common/file_copy.h"
 #include "restart/binary_file.h"
 #include "restart/launch_logs.h"
@@ -20,11 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxTemplateSizeBytes = size_t{16} << 20;
-// 2000-01-01, as in a bundle. A file with another time has been written by the launch.
-constexpr time_t kStagedFileTimeS = 946'684'800;
 
-Result<void> mark_as_staged(const fs::path& path, long fraction_ns = 0) {
-  const std::array<timespec, 2> times{{{kStagedFileTimeS, 0}, {kStagedFileTimeS, fraction_ns}}};
+Result<void> mark_as_staged(const fs::path& path, timespec time = {kStagedFileTimeS, 0}) {
+  const std::array<timespec, 2> times{time, time};
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
   return make_errno_error("set the time of", path);
 }
@@ -65,7 +63,7 @@ Result<void> assign_unique_times(const fs::path& directory, const LaunchPlan& pl
         find_matching_pattern(plan.state_patterns, name)) {
       continue;
     }
-    RETURN_IF_ERROR(mark_as_staged(directory / name, fraction_ns += kStepNs));
+    RETURN_IF_ERROR(mark_as_staged(directory / name, {status.st_mtime, fraction_ns += kStepNs}));
     if (lstat((directory / name).c_str(), &status) != 0)
       return make_errno_error("stat", directory / name);
   }
@@ -210,31 +208,52 @@ class ModelFileStager {
   std::map<fs::path, fs::path> declared_links_;  // The target of each link that a pattern matches.
 };
 
+// The arguments are those of create_work_directory.
+Result<StagedFiles> stage_state(const fs::path& directory, const BlobFile& start_state,
+                                const StateNames& state_names,
+                                const restart::NamePredicate& is_omitted, bool orders_times) {
+  std::map<std::string, std::string> read_names;
+  bool has_list = false;
+  RETURN_IF_ERROR(
+      unpack_archive(start_state, directory, [&](const std::string& name) -> Result<std::string> {
+        has_list |= name == restart::kCarriedFileListName;
+        if (name == restart::kCarriedFileListName) return name;
+        Result<std::string> read_name = state_names.get_read_name(name);
+        if (read_name) read_names[name] = *read_name;
+        return read_name;
+      }));
+  const fs::path list_path = directory / restart::kCarriedFileListName;
+  const Result<CarriedFileRanks> ranks =
+      has_list ? read_carried_file_list(list_path) : CarriedFileRanks();
+  RETURN_IF_ERROR(ranks);
+  fs::remove(list_path);
+  int newest_rank = orders_times ? 1 : 0;
+  for (const auto& [name, rank] : *ranks) newest_rank = std::max(newest_rank, rank + 1);
+  StagedFiles files;
+  for (const auto& [name, read_name] : read_names) {
+    if (is_omitted && is_omitted(name) && fs::remove(directory / read_name)) continue;
+    const auto entry = ranks->find(name);
+    const int rank = entry == ranks->end() ? newest_rank : entry->second;
+    RETURN_IF_ERROR(
+        mark_as_staged(directory / read_name, {kStagedFileTimeS + kTimeStepS * rank, 0}));
+    files.state_names.push_back(read_name);
+    files.start_files[name] = entry != ranks->end();
+  }
+  return files;
+}
+
 }  // namespace
 
-Result<StagedFiles> create_work_directory(const fs::path& directory, const ModelImage& image,
-                                          const LaunchPlan& plan,
-                                          const TemplateVariables& variables,
-                                          const BlobFile* start_state,
-                                          const StateNames& state_names,
-                                          const restart::NamePredicate& is_omitted) try {
-  StagedFiles files;
-  if (start_state != nullptr) {
-    std::set<fs::path> omitted_paths;
-    const Result<std::vector<fs::path>> paths =
-        unpack_archive(*start_state, directory, [&](const std::string& name) {
-          Result<std::string> read_name = state_names.get_read_name(name);
-          if (read_name && is_omitted && is_omitted(name))
-            omitted_paths.insert(directory / *read_name);
-          return read_name;
-        });
-    RETURN_IF_ERROR(paths);
-    for (const fs::path& path : *paths) {
-      if (omitted_paths.contains(path) && fs::remove(path)) continue;
-      RETURN_IF_ERROR(mark_as_staged(path));
-      files.state_names.push_back(path.lexically_relative(directory));
-    }
-  }
+Result<StagedFiles> create_work_directory(
+    const fs::path& directory, const ModelImage& image, const LaunchPlan& plan,
+    const TemplateVariables& variables, const BlobFile* start_state, const StateNames& state_names,
+    const restart::NamePredicate& is_omitted, bool orders_times) try {
+  Result<StagedFiles> state_files =
+      start_state != nullptr
+          ? stage_state(directory, *start_state, state_names, is_omitted, orders_times)
+          : StagedFiles();
+  RETURN_IF_ERROR(state_files);
+  StagedFiles files = *std::move(state_files);
   RETURN_IF_ERROR(ModelFileStager(directory, image, plan, variables).stage_files());
   files.statuses = list_regular_files(directory);
   RETURN_IF_ERROR(assign_unique_times(directory, plan, files));
@@ -251,9 +270,11 @@ Result<std::map<std::string, FileChange>> list_file_changes(const fs::path& dire
     const auto staged = staged_files.statuses.find(name);
     const bool is_staged =
         staged != staged_files.statuses.end() && is_unchanged(staged->second, status);
-    changes[name] = status.st_mtime != kStagedFileTimeS ? FileChange::kModified
-                    : is_staged                         ? FileChange::kNone
-                                                        : FileChange::kCopied;
+    const bool is_modified =
+        status.st_mtime < kStagedFileTimeS || status.st_mtime > kMaxStagedFileTimeS;
+    changes[name] = is_modified ? FileChange::kModified
+                    : is_staged ? FileChange::kNone
+                                : FileChange::kCopied;
   }
   return changes;
 } catch (const fs::filesystem_error& error) {

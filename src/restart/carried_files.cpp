@@ -22,20 +22,60 @@ std::vector<LaunchFile> list_written_files(std::span<const LaunchFile> state) {
   return files;
 }
 
-// Whether the launch that has written `files` fails, or writes others, without the start files that
-// `is_omitted` selects.
-Result<bool> depends_on_files(const SplitCheckContext& context, int64_t start_step,
-                              int64_t end_step, const LaunchFiles* previous,
-                              const LaunchFiles& files, const NamePredicate& is_omitted) {
-  const Result<LaunchFiles> others =
-      context.run_launch(start_step, end_step, previous, "", {.is_omitted = is_omitted});
-  if (!others && is_model_error(others.error())) return true;
-  RETURN_IF_ERROR(others);
-  const Result<bool> is_equal = has_equal_written_files(context, files, *others);
-  remove_files(*others);
-  RETURN_IF_ERROR(is_equal);
-  return !*is_equal;
+// The files of a slice's start state with some masks.
+struct StartFileSelection {
+  std::set<uint64_t> carried_keys{};
+  std::set<uint64_t> written_keys{};
+};
+
+StartFileSelection select_all_start_files(const LaunchFiles& files) {
+  StartFileSelection selection;
+  for (const auto& [name, is_carried] : files.start_files)
+    (is_carried ? selection.carried_keys : selection.written_keys).insert(compute_mask_key(name));
+  return selection;
 }
+
+// Repeats the launch that has written `files` without some of its start files.
+struct RepeatedLaunch {
+  Result<LaunchFiles> run_without(const StartFileSelection& omitted) const {
+    const auto is_omitted = [&](const std::string& name) {
+      const auto entry = files.start_files.find(name);
+      return entry != files.start_files.end() &&
+             (entry->second ? omitted.carried_keys : omitted.written_keys)
+                 .contains(compute_mask_key(name));
+    };
+    return context.run_launch(start_step, end_step, nullptr, "", {.is_omitted = is_omitted});
+  }
+
+  // Whether it then fails, or writes other files than `reference`.
+  Result<bool> differs_without(const StartFileSelection& omitted,
+                               const LaunchFiles& reference) const {
+    const Result<LaunchFiles> others = run_without(omitted);
+    if (!others && is_model_error(others.error())) return true;
+    RETURN_IF_ERROR(others);
+    const Result<bool> is_equal = has_equal_written_files(context, reference, *others);
+    remove_files(*others);
+    RETURN_IF_ERROR(is_equal);
+    return !*is_equal;
+  }
+
+  // Whether the launch succeeds without the carried files, and then depends on the written ones.
+  Result<bool> uses_written_files(const StartFileSelection& selection) const {
+    const Result<LaunchFiles> others = run_without({.carried_keys = selection.carried_keys});
+    if (!others && is_model_error(others.error())) return false;
+    RETURN_IF_ERROR(others);
+    Result<bool> is_equal = has_equal_written_files(context, files, *others);
+    RETURN_IF_ERROR(is_equal);
+    Result<bool> is_used = *is_equal ? false : differs_without(selection, *others);
+    remove_files(*others);
+    return is_used;
+  }
+
+  const SplitCheckContext& context;
+  const int64_t start_step;
+  const int64_t end_step;
+  const LaunchFiles& files;
+};
 
 }  // namespace
 
@@ -50,42 +90,22 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
   return is_equal && *is_equal ? context.is_identical(files.outputs, others.outputs) : is_equal;
 }
 
-void record_carried_files(std::span<const LaunchFile> state, pb::CarriedFileEvidence& evidence) {
-  std::set<uint64_t> mask_keys, name_keys;
-  std::set<std::string> entries;
-  for (const LaunchFile& file : state) {
-    entries.insert(fmt::format("{}/{}/", file.is_carried, file.name));
-    if (!file.is_carried) {
-      name_keys.insert(compute_evidence_key(file.name));
-    } else if (const uint64_t key = compute_mask_key(file.name);
-               !std::ranges::binary_search(evidence.required_mask_keys(), key)) {
-      mask_keys.insert(key);
-    }
-  }
-  std::string listing;
-  for (const std::string& entry : entries) listing += entry;
-  const uint64_t listing_key = mask_keys.empty() ? 0 : compute_evidence_key(listing);
-  // A model's choice among its restart files changes only with their names.
-  if (listing_key == evidence.listing_key()) mask_keys.clear();
-  if (mask_keys.empty()) name_keys.clear();
-  evidence.set_listing_key(listing_key);
-  evidence.mutable_untested_mask_keys()->Assign(mask_keys.begin(), mask_keys.end());
-  evidence.mutable_written_name_keys()->Assign(name_keys.begin(), name_keys.end());
-}
-
 Result<bool> find_required_files(const SplitCheckContext& context, int64_t start_step,
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence) {
-  const std::set<uint64_t> untested_keys(evidence.untested_mask_keys().begin(),
-                                         evidence.untested_mask_keys().end());
-  if (untested_keys.empty()) return false;
+  std::set<uint64_t> untested_keys = select_all_start_files(files).carried_keys;
+  for (const uint64_t key : evidence.required_mask_keys()) untested_keys.erase(key);
+  std::string listing;
+  for (const auto& [name, is_carried] : files.start_files)
+    listing += fmt::format("{}/{}/", is_carried, name);
+  const uint64_t listing_key = untested_keys.empty() ? 0 : compute_evidence_key(listing);
+  // A model's choice among its restart files changes only with these names.
+  const bool has_new_names = listing_key != evidence.listing_key();
+  evidence.set_listing_key(listing_key);
+  if (untested_keys.empty() || !has_new_names) return false;
+  const RepeatedLaunch launch{context, start_step, end_step, files};
   const auto depends_on_masks = [&](const std::set<uint64_t>& mask_keys) {
-    return depends_on_files(context, start_step, end_step, nullptr, files,
-                            [&](const std::string& name) {
-                              return mask_keys.contains(compute_mask_key(name)) &&
-                                     !std::ranges::binary_search(evidence.written_name_keys(),
-                                                                 compute_evidence_key(name));
-                            });
+    return launch.differs_without({.carried_keys = mask_keys}, files);
   };
   Result<bool> is_dependent = depends_on_masks(untested_keys);
   if (!is_dependent || !*is_dependent) return is_dependent;
@@ -101,34 +121,35 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
   return true;
 }
 
-Result<void> check_restart_at_end(const SplitCheckContext& context, const LaunchFiles& files) {
-  if (!has_carried_files(files.state)) return {};
-  const int64_t start_step = context.options.boundary_steps.front();
-  const int64_t restart_step = context.options.boundary_steps.back();
-  const int64_t end_step = 2 * restart_step - start_step;
-  const Result<LaunchFiles> next = context.run_launch(restart_step, end_step, &files);
-  if (!next && is_model_error(next.error())) return {};
-  RETURN_IF_ERROR(next);
-  std::set<std::string> carried_names;
-  for (const LaunchFile& file : files.state) {
-    if (file.is_carried) carried_names.insert(file.name);
-  }
-  const Result<bool> is_dependent =
-      depends_on_files(context, restart_step, end_step, &files, *next,
-                       [&](const std::string& name) { return carried_names.contains(name); });
+Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files) {
+  const auto [carried_keys, written_keys] = select_all_start_files(files);
+  if (carried_keys.empty()) return {};
+  const std::vector<int64_t>& steps = context.options.boundary_steps;
+  const RepeatedLaunch launch{context, steps[0], steps[1], files};
+  const Result<bool> is_dependent = launch.differs_without({.carried_keys = carried_keys}, files);
   RETURN_IF_ERROR(is_dependent);
   if (!*is_dependent) return {};
-  const Result<LaunchFiles> whole = context.run_launch(start_step, end_step, nullptr);
-  if (!whole && is_model_error(whole.error())) return {};
-  RETURN_IF_ERROR(whole);
-  const Result<std::string> difference = context.compare_files(
-      pb::InspectionRequest::OPERATION_COMPARE_STATES, next->state, whole->state);
-  RETURN_IF_ERROR(difference);
-  if (difference->empty()) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "restarting changes the model's state: steps {} to {} with a restart at step "
-                    "{} differ from one launch: {}. {}",
-                    start_step, end_step, restart_step, *difference, kCarriedFileRemedy);
+  for (const uint64_t written_key : written_keys) {
+    const Result<bool> is_used = launch.differs_without({.written_keys = {written_key}}, files);
+    RETURN_IF_ERROR(is_used);
+    if (*is_used) continue;
+    // The launch may need other carried files than those that it mistakes.
+    std::set<std::set<uint64_t>> candidates{carried_keys};
+    for (const uint64_t key : carried_keys) candidates.insert(std::set{key});
+    for (const std::set<uint64_t>& keys : candidates) {
+      const Result<bool> is_displaced = launch.uses_written_files({keys, {written_key}});
+      RETURN_IF_ERROR(is_displaced);
+      if (!*is_displaced) continue;
+      const auto file = std::ranges::find_if(files.start_files, [&](const auto& entry) {
+        return !entry.second && compute_mask_key(entry.first) == written_key;
+      });
+      return make_error(ErrorCode::kInvalidArgument,
+                        "restarting changes the model's state: the launch from step {} reads an "
+                        "older restart file instead of {}. {}",
+                        steps[0], file->first, kCarriedFileRemedy);
+    }
+  }
+  return {};
 }
 
 }  // namespace parareal::restart

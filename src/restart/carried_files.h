@@ -24,9 +24,6 @@ bool has_carried_files(std::span<const LaunchFile> state);
 Result<bool> has_equal_written_files(const SplitCheckContext& context, const LaunchFiles& files,
                                      const LaunchFiles& others);
 
-// Records the state from which the next slice starts.
-void record_carried_files(std::span<const LaunchFile> state, pb::CarriedFileEvidence& evidence);
-
 // Returns whether `files`, which a slice has written, depend on carried files of its start state
 // that no earlier slice has required. Then it adds them to `evidence`, and the caller must compare
 // the slice with one launch.
@@ -34,8 +31,9 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence);
 
-// A continuation of one slice, which has written `files`, cannot tell which files of its start
-// state are carried. So this tests a further slice after its end, if the model can run one.
-Result<void> check_restart_at_end(const SplitCheckContext& context, const LaunchFiles& files);
+// No launch can cross the start of a continuation, whose first slice has written `files`. So this
+// fails with kInvalidArgument if a carried file of its start state displaces a newer one: the slice
+// ignores the newer file, but uses it once the carried one is gone.
+Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files);
 
 }  // namespace parareal::restart

@@ -12,6 +12,9 @@
 
 namespace parareal::restart {
 
+// The file of a state that lists its carried files. No launch gets it.
+inline constexpr const char* kCarriedFileListName = ".parareal_carried";
+
 // The last values of NetCDF variables, by name.
 using ExpectedValues = std::multimap<std::string, double>;
 
@@ -53,6 +56,7 @@ struct LaunchFile {
 struct LaunchFiles {
   std::vector<LaunchFile> state;
   std::vector<LaunchFile> outputs;
+  std::map<std::string, bool> start_files{};  // Whether each file of the start state is carried.
 };
 
 using NamePredicate = std::function<bool(const std::string& name)>;

@@ -61,6 +61,7 @@ class SplitChecker {
   Result<SplitCheckResult> check_launches() {
     LaunchChain slices{{boundaries_[0]}, ""};
     RETURN_IF_ERROR(extend_chain(slices, boundaries_[1]));
+    RETURN_IF_ERROR(check_inherited_files(context_, slices.launches.front()));
     if (const std::optional<int64_t> spacing = choose_restart_spacing();
         spacing && find_unmatched_pattern(slices) == nullptr) {
       const Result<LaunchChain> parts = split_first_slice(*spacing);
@@ -75,7 +76,6 @@ class SplitChecker {
     if (slices.launches.size() == 1) {
       RETURN_IF_ERROR(check_repeated_launch(slices, 0));
       RETURN_IF_ERROR(check_start_step(slices, slices.launches.front()));
-      RETURN_IF_ERROR(check_restart_at_end(context_, slices.launches.front()));
       return make_result(slices, slices, "");
     }
     wait_for_new_stamps();
@@ -120,7 +120,6 @@ class SplitChecker {
       evidence.add_comparison(std::span(split.steps).subspan(1, index),
                               split.launches[index].outputs);
     }
-    record_carried_files(slices.launches.front().state, evidence.get_carried_file_evidence());
     RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
@@ -510,7 +509,6 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
     }
     evidence.add_comparison({&start_step, 1}, files.outputs);
   }
-  record_carried_files(files.state, carried_files);
   return evidence.serialize();
 }
 

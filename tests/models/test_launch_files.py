@@ -56,7 +56,7 @@ def test_only_a_placeholder_makes_a_restart_file_replace_the_earlier_one(
     pattern: str, expected_steps: list[int], tmp_path: Path
 ) -> None:
     run_serial(write_job(tmp_path, "echo $2 > restart_0$2", {}, state=[pattern]))
-    final_state = read_files(tmp_path / "result/slice_00003/state", "*")
+    final_state = read_files(tmp_path / "result/slice_00003/state", "restart*")
     assert final_state == {f"restart_0{step}": b"%d\n" % step for step in expected_steps}
 
 

@@ -96,14 +96,34 @@ def test_slice_that_opens_an_old_restart_file_by_mistake_is_refused(
     assert "steps 108 to 132 with a restart at step 120 differ" in error
 
 
+@pytest.mark.parametrize("needs_old_file", [False, True])
 def test_continuation_of_one_slice_that_opens_an_old_restart_file_is_refused(
-    tmp_path: Path,
+    needs_old_file: bool, tmp_path: Path
 ) -> None:
-    script = LAST_MATCH_SCRIPT.replace("OFFSET", "0")
-    job_path = write_job(tmp_path, script, {}, 96, 8, state=["restart_*"])
-    processes = run_chain(job_path, [{"steps": 12, "slices": 1, "step_multiple": 12}] * 3)
-    assert (tmp_path / "run_1/slice_00000/state/restart_9").read_text() == "108\n"
-    assert "a placeholder in model.state" in processes[-1].stderr
+    script = "[ $2 -le 132 ] || exit 3\n" + LAST_MATCH_SCRIPT.replace("OFFSET", "0")
+    if needs_old_file:
+        script += "\nif [ $1 = 0 ]; then echo 1 > restart_.ice; else read ice < restart_.ice; fi"
+    job_path = write_job(tmp_path, script, {}, 108, 9, state=["restart_*"])
+    processes = run_chain(job_path, [{"steps": 12, "slices": 1, "step_multiple": 12}] * 2)
+    assert (tmp_path / "run_1/slice_00000/state/restart_10").read_text() == "120\n"
+    assert "reads an older restart file instead of restart_10" in processes[-1].stderr
+
+
+def test_restart_files_keep_their_order_in_time_across_runs(tmp_path: Path) -> None:
+    """The model writes three files in turn, and opens the newest. One has an initial version."""
+    script = """newest=restart_0
+for name in restart_*; do [ $name -nt $newest ] && newest=$name; done
+read total < $newest; echo $((total + $2 - $1)) > restart_$((($2 / 2 + 1) % 3))"""
+    job_path = write_job(tmp_path, script, {"restart_0": "0\n"}, 4, 2, state=["restart_*"])
+    jobs = [{"steps": 2 * count, "slices": count, "step_multiple": 2} for count in (1, 3)]
+    process = run_chain(job_path, jobs)[-1]
+    assert process.returncode == 0, process.stderr
+    assert read_files(tmp_path / "run_2/slice_00002/state", "*") == {
+        "restart_0": b"10\n",
+        "restart_1": b"12\n",
+        "restart_2": b"8\n",
+        ".parareal_carried": b'1 "restart_2"\n2 "restart_0"\n',
+    }
 
 
 @pytest.mark.parametrize("offset", [10, 2000])
@@ -159,7 +179,7 @@ def test_model_may_keep_its_preceding_restart_file_under_another_name(tmp_path: 
     job_path = write_job(tmp_path, script, {}, state=["restart.*"])
     (tmp_path / "model/command.bundle.toml").write_text('programs = ["mv"]')
     run_serial(job_path)
-    final_state = read_files(tmp_path / "result/slice_00003/state", "*")
+    final_state = read_files(tmp_path / "result/slice_00003/state", "restart*")
     assert final_state == {"restart.old": b"6\n", "restart.txt": b"8\n"}
 
 
