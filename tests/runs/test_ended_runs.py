@@ -2,8 +2,8 @@
 
 import pytest
 import xarray
-from support.harness import poll_until, write_job
-from support.scenarios import TINY_JOB
+from support.harness import format_toml, poll_until, write_job
+from support.scenarios import SLEEPING_JOB, TINY_JOB
 
 # Saves a slice about every 0.2 s.
 PACED_KEYS = {
@@ -114,3 +114,23 @@ def test_ensemble_includes_a_member_that_was_submitted_alone(cluster, make_job, 
     options = ["--ensemble", "trial", "--output", tmp_path / "trial.nc"]
     process = cluster.run("fetch", *options, exit_code=None)
     assert process.returncode == 0, process.stderr
+
+
+@pytest.mark.parametrize("member_index", range(2))
+def test_retry_represents_a_deleted_member_of_a_queued_ensemble(cluster, tmp_path, member_index):
+    def submit_ensemble(amplitude, exit_code=0):
+        ensemble = {"perturbation": {"count": 2, "amplitude": amplitude}}
+        job = {"steps": 40, "slices": 4, "continue_from": first_id, "ensemble": ensemble}
+        (tmp_path / "study.toml").write_text(format_toml(job))
+        arguments = ["submit", tmp_path / "study.toml", "--request-id", "study"]
+        return cluster.run(*arguments, exit_code=exit_code).stdout.split()
+
+    first_id = cluster.submit(write_job(tmp_path / "first.toml", **SLEEPING_JOB))
+    run_ids = submit_ensemble(0.01)
+    cluster.run("cancel", first_id)
+    retries = cluster.read_json("retry", first_id)["continuations"]
+    cluster.run("delete", run_ids[member_index])
+    retry_ids = {run["retried_run_id"]: run["run_id"] for run in retries}
+    run_ids[member_index] = retry_ids[run_ids[member_index]]
+    assert submit_ensemble(0.01) == run_ids
+    assert submit_ensemble(0.02, exit_code=2) == []

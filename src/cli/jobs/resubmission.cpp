@@ -1,5 +1,7 @@
 #include "cli/jobs/resubmission.h"
 
+#include <set>
+
 #include "common/run_id.h"
 #include "job/json_reader.h"
 
@@ -24,12 +26,28 @@ Digest add_perturbation_digest(const Digest& overrides_digest, const Perturbatio
 
 Result<json> find_submitted_continuation(Connection& connection, const std::string& request_id,
                                          const std::string& predecessor_id) {
-  const Result<RemoteRun> run = connection.get_run(compute_run_id(request_id));
-  RETURN_IF_ERROR(run);
-  Result<json> status = run->get_status("?job=1");
-  if (!status || status->value("predecessor_run_id", "") == predecessor_id) return status;
-  return make_error(ErrorCode::kNotFound, "run {} does not continue run {}", run->get_id(),
-                    predecessor_id);
+  std::string run_id = compute_run_id(request_id);
+  // The retry of a continuation awaits the same run, or that one's retry.
+  std::set<std::string> predecessor_ids{predecessor_id};
+  for (std::string latest_id = predecessor_id;;) {
+    const Result<RemoteRun> run = connection.get_run(run_id);
+    RETURN_IF_ERROR(run);
+    Result<json> status = run->get_status("?job=1");
+    if (!status && status.error().message.ends_with("was deleted")) {
+      run_id = compute_run_id(format_retry_request_id(run_id));
+      latest_id = compute_run_id(format_retry_request_id(latest_id));
+      predecessor_ids.insert(latest_id);
+      continue;
+    }
+    RETURN_IF_ERROR(status);
+    const bool is_retry = predecessor_ids.size() > 1;
+    if (predecessor_ids.contains(status->value("predecessor_run_id", "")) &&
+        (!is_retry || status->contains("ensemble"))) {
+      return status;
+    }
+    return make_error(ErrorCode::kNotFound, "run {} does not continue run {}", run_id,
+                      predecessor_id);
+  }
 }
 
 Result<void> match_submitted_run(Connection& connection, const std::string& request_id,

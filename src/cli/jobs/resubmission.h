@@ -16,7 +16,7 @@ Digest compute_overrides_digest(nlohmann::json document, const nlohmann::json& g
 Digest add_perturbation_digest(const Digest& overrides_digest, const Perturbation& perturbation);
 
 // The status with the job of the run of `request_id`. Fails with kNotFound unless that run exists
-// and continues `predecessor_id`.
+// and continues `predecessor_id`. The retry of an ensemble's deleted member stands for it.
 Result<nlohmann::json> find_submitted_continuation(Connection& connection,
                                                    const std::string& request_id,
                                                    const std::string& predecessor_id);
