@@ -19,6 +19,11 @@ namespace fs = std::filesystem;
 using restart::LaunchFile;
 using restart::LaunchFiles;
 
+// A probe may take this many times as long as a slice and a few polls. It announces enough timeouts
+// that it fails before its task does.
+constexpr int kProbeTimeRatio = 5;
+constexpr int kProbeTimeoutCount = 32;
+
 Result<BlobFile> archive_files(std::span<const LaunchFile> files, const fs::path& path) {
   std::vector<ArchiveSource> sources;
   for (const LaunchFile& file : files) sources.push_back({file.name, file.path});
@@ -130,12 +135,23 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
   const restart::FileInspector inspector(
       std::bind_front(run_inspection_process, image_.isolation, check_interrupt_));
   const restart::SplitCheckOptions options = make_split_check_options(problem_);
+  int64_t max_poll_count = 1;  // Of one slice.
   const restart::LaunchFunction run_launch =
       [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
     const StepRange launch_steps{request.start_step, request.end_step - request.start_step};
-    if (observe_launch_) {
-      observe_launch_(count_overlapped_slices(options.boundary_steps, request));
-    }
+    const int slice_count = count_overlapped_slices(options.boundary_steps, request);
+    const bool is_probe = request.overrides.is_probe;
+    if (observe_launch_) observe_launch_(slice_count * (is_probe ? kProbeTimeoutCount : 1));
+    // The model is polled once a second, except while it is suspended.
+    int64_t poll_count = 0;
+    const auto check_interrupt = [&]() -> Result<void> {
+      RETURN_IF_ERROR(check_interrupt_());
+      ++poll_count;
+      if (!is_probe) max_poll_count = std::max(max_poll_count, poll_count / slice_count + 1);
+      if (!is_probe || poll_count <= kProbeTimeRatio * slice_count * max_poll_count) return {};
+      return make_error(ErrorCode::kModelFailure,
+                        "a launch of the split check has not ended within {} s", poll_count);
+    };
     const Result<BlobFile> state =
         request.previous ? archive_files(request.previous->state, scratch_directory / "state")
                          : BlobFile();
@@ -146,7 +162,7 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
         Launch::create(image_, problem_, launch_steps, request.previous ? &*state : stored_state,
                        request.overrides);
     RETURN_IF_ERROR(launch);
-    return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt_,
+    return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt,
                               request, inspector);
   };
   const restart::SplitCheckContext context{options, scratch_directory, run_launch, inspector};

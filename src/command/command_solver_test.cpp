@@ -77,13 +77,18 @@ TEST_F(CommandSolverTest, RefusesAStoredRunWhoseOutputsNeedADroppedFile) {
 }
 
 TEST_F(CommandSolverTest, CompletesAStoredRunThatOpensItsOnlyRestartFileInShortLaunches) {
-  const Result<SliceArchives> archives = solve_last_slice(R"([ $(($2 - $1)) -le 4 ] || exit 3
+  const Result<SliceArchives> archives = solve_last_slice(R"([ $(($2 - $1)) -le 2 ] || exit 3
 total=0; for name in restart_*; do [ -f $name ] && read total < $name; break; done
 echo $((total + $2 - $1)) > restart_$((1000 + $2)))");
   ASSERT_TRUE(archives) << archives.error().message;
   EXPECT_EQ(archives->check_step_count, 0);
   EXPECT_EQ(unpack_archive(archives->state, get_path("final"))->size(), 1);
   EXPECT_EQ(*read_file(get_path("final/restart_1012"), 100), "12\n");
+}
+
+TEST_F(CommandSolverTest, DoesNotCompleteAStoredRunThatNeedsADroppedFileInShortLaunches) {
+  EXPECT_FALSE(solve_last_slice("[ $(($2 - $1)) -le 2 ] || exit 3\n" +
+                                make_ice_script("total=$((total + ice))")));
 }
 
 TEST_F(CommandSolverTest, StoredProblemSavesNoMovedOrCopiedFile) {

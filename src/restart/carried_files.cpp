@@ -44,7 +44,8 @@ struct RepeatedLaunch {
              (entry->second ? omitted.carried_keys : omitted.written_keys)
                  .contains(compute_mask_key(name));
     };
-    return context.run_launch(start_step, end_step, nullptr, "", {.is_omitted = is_omitted});
+    return context.run_launch(start_step, end_step, previous, "",
+                              {.is_omitted = is_omitted, .carries_files = true, .is_probe = true});
   }
 
   // Whether it then fails, or writes other files than `reference`.
@@ -75,6 +76,7 @@ struct RepeatedLaunch {
   const int64_t start_step;
   const int64_t end_step;
   const LaunchFiles& files;
+  const LaunchFiles* previous = nullptr;  // As LaunchRequest::previous.
 };
 
 }  // namespace
@@ -121,14 +123,15 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
   return true;
 }
 
-Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files) {
+Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,
+                                        int64_t end_step, const LaunchFiles* previous,
+                                        const LaunchFiles& files) {
   const auto [carried_keys, written_keys] = select_all_start_files(files);
-  if (carried_keys.empty()) return {};
-  const std::vector<int64_t>& steps = context.options.boundary_steps;
-  const RepeatedLaunch launch{context, steps[0], steps[1], files};
+  if (carried_keys.empty()) return std::string();
+  const RepeatedLaunch launch{context, start_step, end_step, files, previous};
   const Result<bool> is_dependent = launch.differs_without({.carried_keys = carried_keys}, files);
   RETURN_IF_ERROR(is_dependent);
-  if (!*is_dependent) return {};
+  if (!*is_dependent) return std::string();
   for (const uint64_t written_key : written_keys) {
     const Result<bool> is_used = launch.differs_without({.written_keys = {written_key}}, files);
     RETURN_IF_ERROR(is_used);
@@ -143,13 +146,21 @@ Result<void> check_inherited_files(const SplitCheckContext& context, const Launc
       const auto file = std::ranges::find_if(files.start_files, [&](const auto& entry) {
         return !entry.second && compute_mask_key(entry.first) == written_key;
       });
-      return make_error(ErrorCode::kInvalidArgument,
-                        "restarting changes the model's state: the launch from step {} reads an "
-                        "older restart file instead of {}. {}",
-                        steps[0], file->first, kCarriedFileRemedy);
+      return file->first;
     }
   }
-  return {};
+  return std::string();
+}
+
+Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files) {
+  const std::vector<int64_t>& steps = context.options.boundary_steps;
+  const Result<std::string> name = find_displaced_file(context, steps[0], steps[1], nullptr, files);
+  RETURN_IF_ERROR(name);
+  if (name->empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "restarting changes the model's state: the launch from step {} reads an "
+                    "older restart file instead of {}. {}",
+                    steps[0], *name, kCarriedFileRemedy);
 }
 
 }  // namespace parareal::restart

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "common/result.h"
 #include "restart/check_context.h"
@@ -31,9 +32,14 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence);
 
+// Returns the name of a start file that the launch which has written `files` ignores, but uses once
+// carried files are gone, or else an empty string. `previous` is as LaunchRequest::previous.
+Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,
+                                        int64_t end_step, const LaunchFiles* previous,
+                                        const LaunchFiles& files);
+
 // No launch can cross the start of a continuation, whose first slice has written `files`. So this
-// fails with kInvalidArgument if a carried file of its start state displaces a newer one: the slice
-// ignores the newer file, but uses it once the carried one is gone.
+// fails with kInvalidArgument if that slice has a displaced file.
 Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files);
 
 }  // namespace parareal::restart

@@ -56,8 +56,9 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
   const int64_t start_step = context.options.boundary_steps[slice_index];
   const int64_t end_step = context.options.boundary_steps[slice_index + 1];
   const RepeatedSlice* previous = slices.empty() ? nullptr : &slices.back();
-  const Result<LaunchFiles> complete = context.run_launch(
-      start_step, end_step, previous ? &previous->complete : nullptr, "", {.carries_files = true});
+  const Result<LaunchFiles> complete =
+      context.run_launch(start_step, end_step, previous ? &previous->complete : nullptr, "",
+                         {.carries_files = true, .is_probe = true});
   if (!complete && !is_model_error(complete.error())) return complete.error();
   const bool has_same_start = previous == nullptr || !has_carried_files(previous->complete.state);
   if (complete && has_same_start) {
@@ -72,11 +73,19 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
     const Result<bool> is_equal = has_equal_written_files(context, *stored, *complete);
     RETURN_IF_ERROR(is_equal);
     if (*is_equal) return RepeatedSlice{*stored, *complete};
-    remove_files(*complete);
   }
-  const Result<std::string> refusal =
+  Result<std::string> refusal =
       has_same_start ? std::string()
                      : compare_with_one_launch(context, slice_index, slices, *stored);
+  // The model cannot launch two slices. It may still show that the carried files are the mistake.
+  if (!refusal && is_model_error(refusal.error())) {
+    const Result<std::string> name = complete ? find_displaced_file(context, start_step, end_step,
+                                                                    &previous->complete, *complete)
+                                              : std::string();
+    RETURN_IF_ERROR(name);
+    if (!complete || !name->empty()) refusal = std::string();
+  }
+  if (complete) remove_files(*complete);
   RETURN_IF_ERROR(refusal);
   // Without a refusal, the model is right without the carried files.
   return RepeatedSlice{*stored, *stored, *refusal};

@@ -65,6 +65,8 @@ using NamePredicate = std::function<bool(const std::string& name)>;
 struct StateOverrides {
   NamePredicate is_omitted{};  // Selects files of the start state that the launch does not get.
   bool carries_files = false;  // Even if the problem's states have only the written files.
+  // The model may be unable to run it. If it takes far longer than the slice, it fails early.
+  bool is_probe = false;
 };
 
 struct LaunchRequest {

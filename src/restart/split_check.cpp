@@ -44,6 +44,7 @@ struct LaunchChain {
   const LaunchFiles* start = nullptr;  // As LaunchRequest::previous, for the first launch.
   std::deque<LaunchFiles> launches{};
   std::vector<LaunchFile> outputs{};
+  bool is_probe = false;  // As StateOverrides::is_probe.
 };
 
 // A model that restarts exactly at the multiples of some period does so at all boundaries if the
@@ -144,9 +145,9 @@ class SplitChecker {
   void wait_for_new_stamps() const { std::this_thread::sleep_for(options_.stamp_resolution); }
 
   Result<void> extend_chain(LaunchChain& chain, int64_t end_step) {
-    const Result<LaunchFiles> files =
-        context_.run_launch(chain.steps.back(), end_step,
-                            chain.get_previous_launch(chain.launches.size()), chain.time_zone);
+    const Result<LaunchFiles> files = context_.run_launch(
+        chain.steps.back(), end_step, chain.get_previous_launch(chain.launches.size()),
+        chain.time_zone, {.is_probe = chain.is_probe});
     RETURN_IF_ERROR(files);
     chain.append_launch(end_step, *files);
     return {};
@@ -240,7 +241,7 @@ class SplitChecker {
   Result<RestartOutcome> probe_restarts(const std::vector<int64_t>& steps,
                                         const LaunchFiles& whole) {
     if (steps.rbegin()[1] >= steps.back()) return RestartOutcome::kUnknown;
-    LaunchChain parts{{boundaries_[0]}, ""};
+    LaunchChain parts{.steps = {boundaries_[0]}, .time_zone = "", .is_probe = true};
     for (const int64_t end_step : steps) {
       const Result<void> outcome = extend_chain(parts, end_step);
       if (!outcome && is_model_error(outcome.error())) return RestartOutcome::kUnknown;
@@ -269,7 +270,8 @@ class SplitChecker {
                  : probe_restarts({step, step + spacing, last_step}, files);
     };
     const int64_t later_step = start_step + 3 * multiple;
-    const Result<LaunchFiles> longer = context_.run_launch(start_step, later_step, nullptr);
+    const Result<LaunchFiles> longer =
+        context_.run_launch(start_step, later_step, nullptr, "", {.is_probe = true});
     if (!longer && !is_model_error(longer.error())) return longer.error();
     Result<RestartOutcome> outcome =
         longer ? probe_spacing(multiple, later_step, *longer) : RestartOutcome::kUnknown;

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.command_models import read_files
-from support.harness import Client
+from support.harness import Client, Cluster
 from support.shell_models import run_chain, run_serial, write_job
 
 # Names its restart after the year, and opens the pattern's last match.
@@ -188,3 +188,13 @@ def test_serial_checks_a_slice_before_the_last(client: Client, tmp_path: Path) -
     job_path = write_job(tmp_path, script, {}, 240, 20, state=["restart_*"])
     arguments = ["serial", job_path, "--step", 126, "--restart", tmp_path / "restart"]
     assert "restarting changes" in client.run(*arguments, exit_code=2).stderr
+
+
+def test_model_that_hangs_without_a_carried_file_completes(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    script = "echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid\n"
+    script += "[ -f restart_grid ] || sleep 600"
+    job_path = write_job(tmp_path, script, {}, state=["restart_*"])
+    job_path.write_text(f"solve_timeout_s = 6\n{job_path.read_text()}")
+    cluster.complete_run(job_path)
