@@ -238,3 +238,13 @@ def test_island_of_zeros_in_a_flux_needs_a_key(solver: CommandSolver) -> None:
     flux = solver.write_input(make_field_with_patch(-100, 0), units="W/m2", positive="down")
     inputs = write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
     select_choices(solver.read_refusal(inputs), missing_value=[0])
+
+
+@pytest.mark.parametrize("resolution_degrees", [0.5, 0.3])
+def test_patch_is_found_on_a_finer_grid(tmp_path: Path, resolution_degrees: float) -> None:
+    region = {"longitude": [1, 39], "latitude": [1, 39], "resolution_degrees": resolution_degrees}
+    dataset = make_field_with_patch(4, 0)
+    select_choices(
+        read_initial_state(tmp_path, dataset, exit_code=2, region=region)[1], missing_value=[0]
+    )
+    read_initial_state(tmp_path, make_field_with_patch(1.5, 0), region=region)

@@ -107,10 +107,19 @@ class FieldConverter {
     return request_missing_value("most values on the job's land", *constant);
   }
 
+  size_t count_cells_per_file_cell(AxisKind kind) const {
+    const Result<Axis> axis = field_.source.read_axis(kind);
+    if (!axis || grid_[kind].size() < 2) return 1;
+    const double ratio =
+        compute_median_spacing(axis->coordinates) / compute_median_spacing(grid_[kind]);
+    return static_cast<size_t>(std::clamp(std::ceil(ratio - 0.01), 1.0, 1e6));
+  }
+
   InputResult<void> check_fill_patches(const RegriddedField& records,
                                        const WaterMask& water) const {
-    const std::optional<FillPatch> patch =
-        find_fill_patch(field_.type, grid_, water, records.values);
+    const std::optional<FillPatch> patch = find_fill_patch(
+        field_.type, grid_, water, records.values,
+        {count_cells_per_file_cell(kLongitude), count_cells_per_file_cell(kLatitude)});
     if (!patch) return {};
     return request_missing_value(
         fmt::format("unlike the values around them, those of {} cells from {}", patch->cell_count,

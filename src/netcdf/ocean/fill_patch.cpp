@@ -15,7 +15,7 @@ constexpr Interval kFreezingRangeDegC = {-2.05, -1.6};
 
 struct Patch {
   std::vector<size_t> cells;
-  std::vector<double> rim_values;  // Of the adjacent cells.
+  std::vector<double> rim_values;  // One cell of the file beyond it.
   bool has_several_rows = false;
   bool has_several_columns = false;
   bool is_on_edge = false;
@@ -23,26 +23,33 @@ struct Patch {
 
 // The cells of `level` that have the value of `first_cell`, and are connected to it.
 Patch collect_patch(std::span<const double> level, size_t nx, size_t first_cell,
-                    std::vector<bool>& is_visited) {
+                    const FileCellSize& file_cell_size, std::vector<bool>& is_visited) {
   Patch patch{{first_cell}, {}};
   is_visited[first_cell] = true;
-  const auto visit_cell = [&](bool exists, size_t cell, bool& is_extended) {
-    patch.is_on_edge |= !exists;
-    if (!exists) return;
-    if (!(std::abs(level[cell] - level[first_cell]) <= kEqualityTolerance)) {
-      patch.rim_values.push_back(level[cell]);
+  // `max_count` cells lie in the direction of `stride`.
+  const auto visit_neighbour = [&](size_t cell, std::ptrdiff_t stride, size_t max_count,
+                                   size_t rim_distance, bool& is_extended) {
+    patch.is_on_edge |= max_count == 0;
+    if (max_count == 0) return;
+    const size_t neighbour = cell + stride;
+    if (!(std::abs(level[neighbour] - level[first_cell]) <= kEqualityTolerance)) {
+      const size_t distance = std::isnan(level[neighbour]) ? 1 : std::min(rim_distance, max_count);
+      patch.rim_values.push_back(level[cell + stride * distance]);
       return;
     }
     is_extended = true;
-    if (!is_visited[cell]) patch.cells.push_back(cell);
-    is_visited[cell] = true;
+    if (!is_visited[neighbour]) patch.cells.push_back(neighbour);
+    is_visited[neighbour] = true;
   };
+  const size_t ny = level.size() / nx;
+  const auto row_stride = static_cast<std::ptrdiff_t>(nx);
+  const auto [column_count, row_count] = file_cell_size;
   for (size_t visited_count = 0; visited_count < patch.cells.size();) {
-    const size_t cell = patch.cells[visited_count++];
-    visit_cell(cell % nx > 0, cell - 1, patch.has_several_columns);
-    visit_cell(cell % nx + 1 < nx, cell + 1, patch.has_several_columns);
-    visit_cell(cell >= nx, cell - nx, patch.has_several_rows);
-    visit_cell(cell + nx < level.size(), cell + nx, patch.has_several_rows);
+    const size_t cell = patch.cells[visited_count++], x = cell % nx, y = cell / nx;
+    visit_neighbour(cell, -1, x, column_count, patch.has_several_columns);
+    visit_neighbour(cell, 1, nx - 1 - x, column_count, patch.has_several_columns);
+    visit_neighbour(cell, -row_stride, y, row_count, patch.has_several_rows);
+    visit_neighbour(cell, row_stride, ny - 1 - y, row_count, patch.has_several_rows);
   }
   return patch;
 }
@@ -78,7 +85,8 @@ bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double m
 }  // namespace
 
 std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
-                                         const WaterMask& water, std::span<const double> records) {
+                                         const WaterMask& water, std::span<const double> records,
+                                         const FileCellSize& file_cell_size) {
   if (type.is_on_edges || type.quantity == Quantity::kSpeed) return std::nullopt;
   const size_t nx = grid[kLongitude].size(), level_size = nx * grid[kLatitude].size();
   for (size_t offset = 0; offset < records.size(); offset += level_size) {
@@ -90,7 +98,7 @@ std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const Targe
       if (is_visited[cell] || water[first_point + cell].wet_fraction == 0) continue;
       const double min_step = get_min_step(type, level[cell], has_missing_value);
       if (min_step == 0) continue;
-      const Patch patch = collect_patch(level, nx, cell, is_visited);
+      const Patch patch = collect_patch(level, nx, cell, file_cell_size, is_visited);
       if (is_fill_patch(type.quantity, patch, level[cell], min_step))
         return FillPatch{level[cell], first_point + cell, patch.cells.size()};
     }

@@ -14,6 +14,12 @@ struct FillPatch {
   size_t cell_count;
 };
 
+// In cells of the grid, rounded up. An interpolation spreads a step over that many.
+struct FileCellSize {
+  size_t column_count = 1;
+  size_t row_count = 1;
+};
+
 // Returns connected cells of one level of `records` that lie in the job's water, span several rows
 // and columns, adjoin no missing value, and have one value that differs from most around them:
 // - 0 degC, by over 2 K.
@@ -22,6 +28,7 @@ struct FillPatch {
 // - A flux of 0, by over 35 W/m^2, unless they reach an edge of the grid, as the night does.
 // The last two need a level without a missing value, and so without another way to mark land.
 std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
-                                         const WaterMask& water, std::span<const double> records);
+                                         const WaterMask& water, std::span<const double> records,
+                                         const FileCellSize& file_cell_size);
 
 }  // namespace parareal::netcdf
