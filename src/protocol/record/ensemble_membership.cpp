@@ -31,18 +31,24 @@ bool add_member_settings(const pb::EnsembleMember& source, pb::EnsembleMember& m
   return true;
 }
 
+std::optional<pb::EnsembleMember> merge_memberships(const pb::RunDefinition& definition,
+                                                    const pb::EnsembleMember& other) {
+  const pb::EnsembleMember* stored = find_ensemble_member(definition);
+  if (stored == nullptr) return other;
+  pb::EnsembleMember member = *stored;
+  if (member.ensemble_id() != other.ensemble_id() ||
+      member.member_index() != other.member_index() || !add_member_settings(other, member)) {
+    return std::nullopt;
+  }
+  return member;
+}
+
 std::optional<pb::EnsembleMember> find_new_membership(const pb::Register& value,
                                                       const pb::ClientRequest::Submit& submission) {
   if (!submission.job().has_ensemble() || value.summary().is_deleted()) return std::nullopt;
-  const pb::EnsembleMember& submitted = submission.job().ensemble();
-  const pb::EnsembleMember* stored = find_ensemble_member(value.definition());
-  pb::EnsembleMember member = stored ? *stored : submitted;
-  if (stored && (member.ensemble_id() != submitted.ensemble_id() ||
-                 member.member_index() != submitted.member_index() ||
-                 !add_member_settings(submitted, member))) {
-    return std::nullopt;
-  }
-  if (!is_same_job(submission, value.definition().job())) return std::nullopt;
+  std::optional<pb::EnsembleMember> member =
+      merge_memberships(value.definition(), submission.job().ensemble());
+  if (!member || !is_same_job(submission, value.definition().job())) return std::nullopt;
   return member;
 }
 

@@ -11,8 +11,12 @@ namespace parareal {
 // Adds the settings of `source` that `member` lacks. Returns whether there were any.
 bool add_member_settings(const pb::EnsembleMember& source, pb::EnsembleMember& member);
 
-// Empty unless `submission` has the run's job, and adds to its membership. A run never leaves its
-// ensemble or loses a setting, so the order of the submissions does not matter.
+// Empty unless `other` adds to the run's membership. A run never leaves its ensemble or loses a
+// setting, so the order of the additions does not matter.
+std::optional<pb::EnsembleMember> merge_memberships(const pb::RunDefinition& definition,
+                                                    const pb::EnsembleMember& other);
+
+// Applies merge_memberships if `submission` has the run's job.
 std::optional<pb::EnsembleMember> find_new_membership(const pb::Register& value,
                                                       const pb::ClientRequest::Submit& submission);
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/queue/index_entry.h"
+#include "protocol/record/ensemble_membership.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -59,6 +60,17 @@ void assign_ensemble(const MemberVersion& version, const std::string& ensemble_i
   run.has_other_ensemble = should_leave;
 }
 
+// A repeated submission to another cluster may have added the run's membership, or settings.
+void complete_membership(const MemberVersion& version) {
+  RecoveredRun& run = *version.run;
+  if (version.source.source_rank == run.source_rank || run.has_other_job) return;
+  pb::RunDefinition& definition = *run.value.mutable_definition();
+  if (const auto member =
+          merge_memberships(definition, *find_ensemble_member(*version.source.definition))) {
+    *definition.mutable_ensemble() = *member;
+  }
+}
+
 void separate_ensemble(const std::string& ensemble_id,
                        const std::map<int, MemberVersions>& versions_by_rank,
                        const EvidenceById& all_evidence) {
@@ -73,7 +85,9 @@ void separate_ensemble(const std::string& ensemble_id,
       const bool is_member = equality_by_index[index].value_or(is_same_ensemble);
       for (const MemberVersion& version : versions) {
         assign_ensemble(version, ensemble_id, is_member);
-        if (is_member) members[index].push_back(version);
+        if (!is_member) continue;
+        complete_membership(version);
+        members[index].push_back(version);
       }
     }
   }
