@@ -9,9 +9,11 @@
 **Fix.** A node also counts the copies that it has admitted, until six heartbeat intervals after their end. If only those exceed the space, it answers 503, and the client repeats the request with fresh samples.
 A refusal releases the request's uploads.
 
+The client's concurrent uploads still took about 60 MB before the refusal, and each node knew only of its own copies. A node now checks and counts a part when the client asks whether it is missing,
+which precedes its upload, and assumes that every storage node has admitted as much as itself. `DataSetTest.PartsAwaitTheirSpaceBeforeTheyAreUploaded` shows that.
+
 **Cost.** Near the limit, an import pauses for up to six intervals.
 
-**Still open.** The parts that the client has uploaded ahead of the refused request stay for 10 minutes: 56 and 60 MB in two trials. Imports through different nodes do not count each other's recent copies.
-A command run reserves nothing, and its writes ignore other runs' reservations. Stopping it at that limit would let it keep a position in the queue while the reserved runs wait behind it, so that needs a change of the queue too.
+**Still open.** A command run reserves nothing, and its writes ignore other runs' reservations. Stopping it at that limit would let it keep a position in the queue while the reserved runs wait behind it, so that needs a change of the queue too.
 
 **Test.** `DataSetTest.FastImportTakesNoSpaceThatARunHasReserved`.

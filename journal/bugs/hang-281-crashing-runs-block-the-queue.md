@@ -6,13 +6,13 @@
 
 **Cause.** Since the fix of hang-172, such a run waits for a second machine before it fails, and counted as started meanwhile.
 
-**Fix, in part.** While a run waits so, all runs with its requirements (model, CPU class, slots, memory and state size) have a start limit of their own. Other runs start at once.
+**Fix.** If other runs are queued, the holders return such a run to the queue, as a hold does, and store the disk IDs of the nodes on which it has failed. While no other node can solve it, it ranks below every priority.
+It is started again when there is room, and then fails after its timeout. Clients see it as `running`, with a `stall_cause`.
 
-**Open.** A healthy run with the same requirements still waits behind each batch. The queue cannot tell crashing members from a machine that is too small for all of them.
+**Failed attempt.** A start limit for each set of requirements. A healthy run of the same model still waited behind each batch.
 
-**Rejected.** One timeout for each node, or starting every run: an undersized machine that is alone for 10 minutes would fail the whole queue, which is worse than a delay.
-A node also lists only 64 declines, so further timeouts would not run concurrently.
+**Rejected.** One timeout for each node: an undersized machine that is alone for 10 minutes would fail the whole queue. Leaving the stalled runs started, but uncounted: thousands would keep crashing beside the healthy ones.
 
-**Cost.** Each set of failing requirements can exceed `max_started_runs` by that many runs.
+**Cost.** One register version for each such run and machine, and its unsaved work. The crashing runs themselves still fail at `max_started_runs` per 10 minutes, and only once the queue has room.
 
-**Tests.** `test_crashing_runs_block_no_run_of_another_model` in `tests/cluster/test_single_machine_fleet.py`; the open form is in `tests/known_issues/test_small_fleets.py`.
+**Tests.** `test_crashing_runs_block_no_run_of_their_model` and `test_crashing_runs_block_no_run_of_another_model`.

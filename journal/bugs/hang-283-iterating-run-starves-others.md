@@ -11,6 +11,8 @@ It keeps no blobs meanwhile, moves to nodes that have not tried it, and its `sta
 
 **Rejected.** A fixed limit on a slice's states: the number of sweeps is not known in advance, and many such runs do fit.
 
+**A regression.** The first version read the run's state size in the tick of a restored slice that had no definition yet, which crashed the daemon. `tests/runs/test_queue.py` showed it.
+
 **Cost.** A run whose slice fits only just may wait 10 minutes if other runs took the space twice.
 
 **Test.** `test_iterating_run_that_fits_no_cache_does_not_stop_another`.

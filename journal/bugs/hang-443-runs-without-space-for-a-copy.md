@@ -1,6 +1,6 @@
 # Runs that only one failure domain has space for block the queue
 
-**Found by** an independent test of the operator's procedures, run by a model.
+**Found by** an independent test of the operator's procedures, and as promise-407 by one of recorded histories, each run by a model.
 
 **Symptom.** With one large and two nearly full nodes, runs were accepted, waited for a second copy, and kept a run that fitted queued.
 

@@ -1,4 +1,5 @@
 // The retry of a run, and of the continuations that its end has failed.
+#include "api/deadline_admission.h"
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/request_queue.h"
@@ -34,8 +35,12 @@ bool has_lost_predecessor(const pb::RunStatus& run) {
 // Repeating any step is safe, so a client that gets an error repeats the whole request.
 class Retry : public std::enable_shared_from_this<Retry> {
  public:
-  Retry(Service& service, Principal principal, Responder respond)
-      : service_(service), principal_(std::move(principal)), respond_(std::move(respond)) {}
+  Retry(Service& service, Principal principal, Responder respond,
+        const std::vector<std::string>& warnings)
+      : service_(service),
+        principal_(std::move(principal)),
+        respond_(std::move(respond)),
+        warnings_(warnings) {}
 
   void handle_retry(const pb::ClientResponse& answer) {
     run_id_ = answer.run().run_id();
@@ -169,8 +174,30 @@ class Retry : public std::enable_shared_from_this<Retry> {
   std::string run_id_;
   RequestQueue* queue_ = nullptr;  // It keeps this object alive while any step is pending.
   json continuations_ = json::array();
-  json warnings_ = json::array();
+  json warnings_;
 };
+
+// The verdict is empty if the run cannot be read or retried, which the retry itself then reports.
+void judge_retry_deadline(Service& service, const std::string& run_id, const std::string& retry_id,
+                          const std::function<void(const DeadlineVerdict&)>& callback) {
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(run_id);
+  request.mutable_get_run()->set_include_job(true);
+  service.backend.send_request(
+      request, [&service, retry_id, callback](const pb::ClientResponse& answer) {
+        const pb::RunStatus& run = answer.run();
+        if (!run.has_job() ||
+            (run.state() != pb::RUN_STATE_FAILED && run.state() != pb::RUN_STATE_CANCELLED))
+          return callback({});
+        ForecastInput input{.job = run.job(),
+                            .run_id = retry_id,
+                            .accepted_count = run.accepted_count(),
+                            .queue_position = kLastQueuePosition};
+        input.job.set_priority(run.priority());
+        input.job.set_deadline_at_ms(run.deadline_at_ms());
+        admit_deadline(service.workload, input, callback);
+      });
+}
 
 }  // namespace
 
@@ -185,11 +212,16 @@ Result<void> retry_run(Service& service, const Request& request, const Responder
   if (request_id.empty()) reader.refuse_value("request_id", "a non-empty string");
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
-  send_node_request(
-      service.backend, make_retry_request(*run_id, request_id),
-      forward_errors<pb::ClientResponse>(
-          respond, std::bind_front(&Retry::handle_retry,
-                                   std::make_shared<Retry>(service, request.principal, respond))));
+  const auto send_retry = [&service, retry = make_retry_request(*run_id, request_id),
+                           principal = request.principal, respond](const DeadlineVerdict& verdict) {
+    pb::ClientRequest node_request = retry;
+    node_request.mutable_retry_run()->set_is_deadline_infeasible(verdict.is_infeasible);
+    const auto handler = std::make_shared<Retry>(service, principal, respond, verdict.warnings);
+    send_node_request(service.backend, node_request,
+                      forward_errors<pb::ClientResponse>(
+                          respond, std::bind_front(&Retry::handle_retry, handler)));
+  };
+  judge_retry_deadline(service, *run_id, compute_run_id(request_id), send_retry);
   return {};
 }
 

@@ -10,6 +10,7 @@
 #include "job/given_keys.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
+#include "protocol/blobs/job_blobs.h"
 #include "protocol/core/failure.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/state_perturbation.h"
@@ -62,8 +63,9 @@ void copy_release_fields(const pb::Problem& queued_problem, pb::Problem& problem
 
 }  // namespace
 
-ContinuationStarter::ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend)
-    : timer_(event_loop), backend_(backend) {
+ContinuationStarter::ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend,
+                                         std::function<void(const Digest&)> release_upload)
+    : timer_(event_loop), backend_(backend), release_upload_(std::move(release_upload)) {
   schedule_poll();
 }
 
@@ -96,6 +98,7 @@ void ContinuationStarter::read_run(const std::string& run_id) {
   request.mutable_get_run()->set_include_job(true);
   backend_.send_request(request, [this, run_id](const pb::ClientResponse& response) {
     if (response.run().is_queued()) return read_predecessor(response.run());
+    if (response.has_run() || response.is_run_deleted()) release_blobs(run_id);
     fetch_progress_.erase(run_id);
     bundle_fetching_run_ids_.erase(run_id);
     end_attempt(run_id);
@@ -184,6 +187,7 @@ void ContinuationStarter::fetch_inputs(const std::shared_ptr<const Start>& start
   fetch.set_run_id(blob.run_id);
   fetch.set_digest(blob.digest);
   fetch.set_is_retained(true);
+  retained_digests_[run_id].insert(blob.digest);
   backend_.send_request(request, [this, run_id, start, input_index,
                                   digest = blob.digest](const pb::ClientResponse& response) {
     if (response.error_code() == 0) return fetch_inputs(start, input_index + 1);
@@ -261,6 +265,8 @@ void ContinuationStarter::handle_validation(const std::string& run_id, pb::Job j
   // The model may have changed while the run was queued.
   if (const Result<void> checked = consume_job_conditions(job); !checked)
     return decline_run(run_id, checked.error());
+  for (const JobBlob& entry : list_job_blobs(job))
+    retained_digests_[run_id].insert(entry.blob.digest());
   pb::ClientRequest request;
   *request.mutable_dequeue_run()->mutable_problem() = job.problem();
   *request.mutable_dequeue_run()->mutable_state_description() = job.state_description();
@@ -299,8 +305,19 @@ void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientReque
   fetch_progress_.erase(run_id);
   bundle_fetching_run_ids_.erase(run_id);
   request.mutable_dequeue_run()->set_run_id(run_id);
-  backend_.send_request(request,
-                        [this, run_id](const pb::ClientResponse&) { end_attempt(run_id); });
+  backend_.send_request(request, [this, run_id](const pb::ClientResponse& response) {
+    if (response.has_run() && !response.run().is_queued()) release_blobs(run_id);
+    end_attempt(run_id);
+  });
+}
+
+void ContinuationStarter::release_blobs(const std::string& run_id) {
+  const auto entry = retained_digests_.extract(run_id);
+  if (!entry) return;
+  for (const Digest& digest : entry.mapped()) {
+    const auto needs_blob = [&](const auto& other) { return other.second.contains(digest); };
+    if (std::ranges::none_of(retained_digests_, needs_blob)) release_upload_(digest);
+  }
 }
 
 void ContinuationStarter::end_attempt(const std::string& run_id) {

@@ -18,7 +18,10 @@ namespace parareal {
 // as the run is queued. After an error that may be this node's own, they ask another node.
 class ContinuationStarter {
  public:
-  ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend);
+  // `release_upload` gets each blob that was retained for runs that have since left the queue.
+  ContinuationStarter(
+      boost::asio::io_context& event_loop, api::Backend& backend,
+      std::function<void(const Digest&)> release_upload = [](const Digest&) {});
 
   // Whether a worker is starting the model of a run that this node has not failed to start before.
   bool is_starting_model() const;
@@ -60,9 +63,11 @@ class ContinuationStarter {
   void fail_run(const std::string& run_id, const std::string& code, const std::string& message);
   void dequeue_run(const std::string& run_id, pb::ClientRequest request);
   void end_attempt(const std::string& run_id);
+  void release_blobs(const std::string& run_id);
 
   boost::asio::steady_timer timer_;
   api::Backend& backend_;
+  const std::function<void(const Digest&)> release_upload_;
   api::JobValidator validator_{backend_};
   api::PredecessorReader predecessors_{backend_};
   std::set<std::string> attempted_run_ids_;
@@ -71,7 +76,8 @@ class ContinuationStarter {
   // Their validation has lacked a blob, so their attempts fetch the bundle as they do the inputs.
   std::set<std::string> bundle_fetching_run_ids_;
   int64_t refusal_count_ = 0;
-  std::map<std::string, FetchProgress> fetch_progress_;  // By run ID.
+  std::map<std::string, FetchProgress> fetch_progress_;       // By run ID.
+  std::map<std::string, std::set<Digest>> retained_digests_;  // By run ID.
 };
 
 }  // namespace parareal

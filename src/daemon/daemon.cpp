@@ -357,7 +357,10 @@ class Daemon {
           return metrics;
         },
         std::bind_front(&Daemon::sample_job_in_free_memory, this), config_.cost_scale});
-    continuation_starter_.emplace(event_loop_, *backend_);
+    // On a storage node, a client may have uploaded the same blob.
+    continuation_starter_.emplace(event_loop_, *backend_, [this](const Digest& digest) {
+      if (config_.node.role == pb::NODE_ROLE_COMPUTE) host_->release_upload(digest);
+    });
     delivery_service_.emplace(event_loop_, *backend_, logger_, config_.node);
     RETURN_IF_ERROR(delivery_service_->start(config_.stores));
     const api::ServerConfig server_config{

@@ -70,6 +70,9 @@ class NodeHost final : private Environment {
     if (!is_stopped_) node_->release_memory(size_bytes);
   }
   bool repeats_local_failures() const { return !is_stopped_ && node_->repeats_local_failures(); }
+  void release_upload(const Digest& digest) {
+    if (!is_stopped_) node_->release_upload(digest);
+  }
   void announce_exit() { node_->announce_exit(); }
   bool has_handed_over() const { return is_stopped_ || node_->has_handed_over(); }
   bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }

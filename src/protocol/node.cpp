@@ -163,7 +163,7 @@ struct Node::Components {
   ClientService clients;
   WorkHandover work_handover{context, exchange, scheduler, leaders, slices};
   CopyReleaser releaser{context, blobs};
-  DataSetMaintainer data_sets{context, records};
+  DataSetMaintainer data_sets{context, records, lister};
   ThinnedPinReleaser thinned_pins{context, blobs, copies};
   DepartureService departures{context, blobs, records};
   LogShipper log_shipper{context};
@@ -309,6 +309,8 @@ void Node::release_memory(int64_t size_bytes) { components_->scheduler.release_m
 bool Node::repeats_local_failures() const {
   return components_->scheduler.repeats_local_failures();
 }
+
+void Node::release_upload(const Digest& digest) { components_->blobs.release_upload(digest); }
 
 bool Node::has_handed_over() const {
   return components_->work_handover.is_complete() && components_->log_shipper.has_shipped_all();

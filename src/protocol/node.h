@@ -32,6 +32,8 @@ class Node {
   void handle_blob_added(const Digest& digest);
   // A client's upload is in the store. It is kept for 10 minutes, for a submission to refer to.
   void handle_blob_uploaded(const Digest& digest);
+  // Ends that retention.
+  void release_upload(const Digest& digest);
   void handle_blob_synced(const Digest& digest, uint64_t sync_id);
   // Any read, sync or scrub found the blob missing or corrupt, and it is no longer in the store.
   void handle_blob_lost(const Digest& digest);

@@ -1,8 +1,11 @@
 """Runs that wait for a second machine before they fail on a fleet's only one."""
 
+from collections.abc import Callable
+from pathlib import Path
+
 import pytest
 from support.compute_nodes import start_compute_nodes
-from support.harness import wait_until
+from support.harness import Cluster, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.run_records import restart_with_keys
 from support.scenarios import HEARTBEAT_OPTIONS, TINY_JOB, has_exited
@@ -35,5 +38,20 @@ def test_crashing_runs_block_no_run_of_another_model(cluster, make_job, tmp_path
     compile_slab_plugin(tmp_path, "abort();")
     crashing_ids = [cluster.submit(make_job(**PLUGIN_JOB)) for _ in range(3)]
     cluster.wait_for_state(cluster.submit(make_job(**TINY_JOB)), "complete")
-    states = [cluster.get_status(run_id)["state"] for run_id in crashing_ids]
-    assert states == ["running", "queued", "queued"]
+    assert all(cluster.get_status(run_id)["state"] == "running" for run_id in crashing_ids)
+
+
+def test_crashing_runs_block_no_run_of_their_model(
+    cluster: Cluster, make_job: Callable[..., Path], tmp_path: Path
+) -> None:
+    restart_with_keys(cluster, max_started_runs=1)
+    start_compute_nodes(cluster, 1, slot_count=4)
+    compile_slab_plugin(tmp_path, "if (first_step_index + step_count > 4) abort();")
+    crashing_ids = [cluster.submit(make_job(**PLUGIN_JOB)) for _ in range(3)]
+    cluster.wait_for_state(cluster.submit(make_job(**PLUGIN_JOB | {"steps": 4})), "complete")
+    statuses = [cluster.get_status(run_id) for run_id in crashing_ids]
+    assert all(status["state"] == "running" for status in statuses)
+    assert sum("other queued runs" in status.get("stall_cause", "") for status in statuses) >= 2
+    start_compute_nodes(cluster, 1)
+    for run_id in crashing_ids:
+        cluster.wait_for_state(run_id, "failed")

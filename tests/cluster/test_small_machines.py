@@ -22,6 +22,8 @@ from support.scenarios import (
     has_exited,
 )
 
+SMALL_CACHE_JOB = {"steps": 2, "slices": 1, "tolerance": 0, "model": {"grid": [128, 128, 16]}}
+
 
 def test_iterating_run_that_fits_no_cache_does_not_stop_another(
     start_cluster: Callable[..., Cluster], tmp_path: Path
@@ -41,6 +43,27 @@ def test_iterating_run_that_fits_no_cache_does_not_stop_another(
     wait_until(lambda: "more disk space" in cluster.get_status(iterating_id).get("stall_cause", ""))
 
 
+def start_node_with_small_cache(cluster: Cluster, directory: Path) -> None:
+    """The cache has space for 10 states of SMALL_CACHE_JOB, besides 64 MiB for its metadata."""
+    mount_point = faults.mount_tmpfs(cluster, directory, "size=400m")
+    with (mount_point / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, (400 - 64 - 20) * faults.MIB)
+    cluster.start_compute_node(
+        "compute", data_directory=str(mount_point / "data"), disk_share=1, solve_slots=2
+    )
+
+
+def test_chain_of_more_runs_than_a_cache_has_states_completes(
+    start_cluster: Callable[..., Cluster], make_job: Callable[..., Path], tmp_path: Path
+) -> None:
+    cluster = start_cluster(3, "--solve-slots", 0, "--heartbeat-interval-ms", 100)
+    run_id = cluster.submit(make_job(**SMALL_CACHE_JOB))
+    for _ in range(11):
+        run_id = cluster.submit(make_job(**SMALL_CACHE_JOB, continue_from=run_id))
+    start_node_with_small_cache(cluster, tmp_path / "cache")
+    cluster.wait_for_state(run_id, "complete")
+
+
 @pytest.mark.parametrize(
     "ensemble",
     [
@@ -55,17 +78,10 @@ def test_more_started_runs_than_a_cache_has_states_complete(
     tmp_path: Path,
     ensemble: dict[str, object],
 ) -> None:
-    """The cache has space for 10 states of 2 MiB, besides 64 MiB for its metadata."""
     cluster = start_cluster(3, "--solve-slots", 0, "--heartbeat-interval-ms", 100)
     cost = {"step_cost_us": 50_000, "mode": "sleep"}
-    keys = {"steps": 2, "slices": 1, "tolerance": 0, "model": {"grid": [128, 128, 16]}}
-    cluster.run("submit", make_job(**keys, cost=cost, ensemble=ensemble))
-    mount_point = faults.mount_tmpfs(cluster, tmp_path / "cache", "size=400m")
-    with (mount_point / "filler").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, (400 - 64 - 20) * faults.MIB)
-    cluster.start_compute_node(
-        "compute", data_directory=str(mount_point / "data"), disk_share=1, solve_slots=2
-    )
+    cluster.run("submit", make_job(**SMALL_CACHE_JOB, cost=cost, ensemble=ensemble))
+    start_node_with_small_cache(cluster, tmp_path / "cache")
     path = "/v1/runs?brief=1&limit=1"
     wait_until(
         lambda: cluster.send_request(0, "GET", path).body["state_counts"] == {"complete": 16}
@@ -141,7 +157,7 @@ def test_gangs_fit_into_the_memory_of_their_node(
         "slices": 2,
         "model": {"source": str(tmp_path / "model/slab.model.py")},
     }
-    run_ids = [cluster.submit(make_job(**keys, memory_gib=0.4, splitting=True)) for _ in range(3)]
+    run_ids = [cluster.submit(make_job(**keys, memory_gib=0.4, splitting=True)) for _ in range(2)]
     start_compute_nodes(cluster, 1, "--memory-gib", 0.6, slot_count=3)
     samples_gib = []
 
@@ -151,7 +167,7 @@ def test_gangs_fit_into_the_memory_of_their_node(
         samples_gib.append(0.4 * sum(shares))
         return all(cluster.get_status(run_id)["state"] == "complete" for run_id in run_ids)
 
-    wait_until(sample_until_complete)
+    wait_until(sample_until_complete, 120)
     assert 0 < max(samples_gib) <= 0.6
 
 

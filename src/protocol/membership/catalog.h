@@ -30,6 +30,7 @@ class Catalog {
   Catalog(const Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
 
   GossipTable<pb::RunSummary>& get_table() { return table_; }
+  const GossipTable<pb::RunSummary>& get_table() const { return table_; }
   // The started runs.
   const GossipTable<pb::RunSummary>& get_active_table() const { return active_table_; }
   const pb::RunSummary* find(const std::string& run_id) const { return table_.find(run_id); }

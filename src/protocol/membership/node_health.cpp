@@ -123,7 +123,8 @@ void NodeHealth::evict_decline() {
   };
   std::set<std::pair<std::string_view, int>> retained_keys;
   for (const Decline& decline : declines_) {
-    if (decline.slice.has_worker_died() && !has_ended(decline))
+    if (decline.slice.has_worker_died() && !has_ended(decline) &&
+        !catalog_.is_held(decline.slice.run_id()))
       retained_keys.insert(get_key(decline));
     if (retained_keys.size() > kMaxDeclinedSliceCount / 2)
       retained_keys.erase(std::prev(retained_keys.end()));

@@ -36,6 +36,13 @@ inline bool awaits_queue(const pb::RunSummary& summary) {
          summary.state() == pb::RUN_STATE_RUNNING;
 }
 
+// Whether the queue has taken the run back because its workers keep dying. For clients it is still
+// running, and stalled.
+inline bool awaits_other_node(const pb::RunSummary& summary) {
+  return awaits_queue(summary) && !summary.awaits_start() && !is_held(summary) &&
+         !summary.failed_disk_ids().empty();
+}
+
 // With every field present.
 inline pb::RunControl get_run_control(const pb::RunSummary& summary, const pb::Job& job) {
   pb::RunControl control = summary.control();

@@ -60,6 +60,7 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition) {
   if (job.has_retry_source()) *entry.mutable_retry_source() = job.retry_source();
   entry.set_predecessor_run_id(job.predecessor_run_id());
   entry.set_awaits_predecessor(job.awaits_predecessor());
+  *entry.mutable_data_set_ids() = job.data_set_ids();
   return entry;
 }
 
@@ -70,8 +71,9 @@ void update_index_entry(pb::Register& value) {
   if (!is_active(summary)) return entry.clear_awaits_predecessor();
   const pb::Job& job = value.definition().job();
   entry.set_requirements(extract_requirements(job.problem()).SerializeAsString());
+  entry.set_queue_offset_ms(value.definition().queue_offset_ms());
+  entry.set_queue_round(value.definition().queue_round());
   entry.set_nominal_work(static_cast<float>(compute_nominal_work(job)));
-  *entry.mutable_data_set_ids() = job.data_set_ids();
 }
 
 bool has_incomplete_index_entry(const pb::Register& value) {
@@ -85,7 +87,9 @@ bool has_incomplete_index_entry(const pb::Register& value) {
 
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
   if (is_held(summary)) return "held";
-  if (is_active(summary) && (awaits_queue(summary) || entry.awaits_predecessor())) return "queued";
+  if (is_active(summary) &&
+      ((awaits_queue(summary) && !awaits_other_node(summary)) || entry.awaits_predecessor()))
+    return "queued";
   return kRunStateNames[pb::RunState_IsValid(summary.state()) ? summary.state()
                                                               : pb::RUN_STATE_FAILED];
 }
@@ -98,6 +102,9 @@ bool matches_filter(const pb::RunFilter& filter, const std::string& run_id,
           filter.ensemble() == entry.ensemble().ensemble_name()) &&
          (filter.predecessor_run_id().empty() ||
           filter.predecessor_run_id() == entry.predecessor_run_id()) &&
+         // A run whose record is unavailable may have an empty entry.
+         (filter.data_set_id().empty() || entry.ByteSizeLong() == 0 ||
+          std::ranges::count(entry.data_set_ids(), filter.data_set_id()) > 0) &&
          (filter.name_glob().empty() || matches_glob(filter.name_glob(), entry.name()));
 }
 

@@ -44,39 +44,38 @@ Intervals get_update_delay(const Catalog& catalog) {
           kUpdateDelayPerRun.count * static_cast<double>(catalog.get_active_run_ids().size())};
 }
 
-// Whether the run is stalled until `member`'s kSoleFailureTimeout ends or another node joins.
-bool awaits_sole_failure(const Membership& membership, const pb::Member& member,
-                         const pb::DeclinedSlice& decline, const pb::RunSummary& summary) {
+// Whether the workers have died on every node that can solve the run, when it was last started.
+bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary) {
   pb::Problem problem;
-  if (!is_active(summary) || is_held(summary) || awaits_queue(summary) ||
+  if (summary.failed_disk_ids().empty() ||
       !problem.ParseFromString(summary.index_entry().requirements())) {
     return false;
   }
-  const auto failed_names =
-      confirm_slice_failure(membership, member, decline.run_id(), problem, decline.slice_index());
-  return failed_names && failed_names->size() == 1;
+  return std::ranges::none_of(membership.get_nodes(), [&](const pb::Member* member) {
+    return membership.is_eligible(member->name()) && has_resources(*member, problem) &&
+           std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
+  });
 }
 
-// Returns the number of started runs for the requirements of each run that awaits_sole_failure.
-// All are counted, since a model fault keeps the others from failing too.
-std::map<std::string, int> count_runs_of_failing_requirements(const NodeContext& context) {
-  std::map<std::string, int> started_counts;
-  for (const pb::Member* member : context.membership.get_nodes()) {
-    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
-      if (!decline.has_sole_failure_at_ms() || !context.membership.is_alive(*member)) continue;
-      const pb::RunSummary* summary = context.catalog.find(decline.run_id());
-      if (summary && awaits_sole_failure(context.membership, *member, decline, *summary))
-        started_counts.try_emplace(summary->index_entry().requirements());
-    }
+// Returns the nodes' disk IDs if the run is stalled until `member`'s kSoleFailureTimeout ends or
+// another node joins, and does not rank last for that yet.
+DiskIds list_new_failed_disks(const NodeContext& context, const pb::Member& member,
+                              const pb::DeclinedSlice& decline) {
+  const Membership& membership = context.membership;
+  if (!decline.has_sole_failure_at_ms() || !membership.is_alive(member)) return {};
+  const pb::RunSummary* summary = context.catalog.find(decline.run_id());
+  pb::Problem problem;
+  if (!summary || !is_active(*summary) || context.catalog.is_held(decline.run_id()) ||
+      has_only_failed_nodes(membership, *summary) ||
+      !problem.ParseFromString(summary->index_entry().requirements())) {
+    return {};
   }
-  if (started_counts.empty()) return started_counts;
-  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
-    const pb::RunSummary& summary = *context.catalog.find(run_id);
-    const auto entry = started_counts.find(summary.index_entry().requirements());
-    if (entry != started_counts.end() && !is_held(summary) && !awaits_queue(summary))
-      ++entry->second;
-  }
-  return started_counts;
+  const auto failed_names =
+      confirm_slice_failure(membership, member, decline.run_id(), problem, decline.slice_index());
+  DiskIds disk_ids;
+  for (const std::string& name : failed_names.value_or(std::vector<std::string>()))
+    disk_ids.push_back(membership.find(name)->process().disk_id());
+  return disk_ids;
 }
 
 }  // namespace
@@ -89,6 +88,17 @@ bool can_change_register(const Membership& membership, const pb::RunSummary& sum
   return margin > 0;
 }
 
+bool requeue_failing_run(pb::Register& value, const DiskIds& disk_ids) {
+  pb::RunSummary& summary = *value.mutable_summary();
+  if (!is_active(summary) || awaits_queue(summary) ||
+      std::ranges::is_permutation(summary.failed_disk_ids(), disk_ids)) {
+    return false;
+  }
+  summary.mutable_failed_disk_ids()->Assign(disk_ids.begin(), disk_ids.end());
+  summary.set_awaits_resume(true);
+  return true;
+}
+
 int64_t count_reserved_disk_bytes(const NodeContext& context) {
   int64_t size_bytes = 0;
   for (const std::string& run_id : context.catalog.get_active_run_ids()) {
@@ -99,7 +109,9 @@ int64_t count_reserved_disk_bytes(const NodeContext& context) {
 }
 
 RunQueue::RunQueue(NodeContext& context) : context_(context) {
-  context.catalog.add_summary_listener([this](const pb::RunSummary&) {
+  order_.reload_runs(context.catalog);
+  context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
+    order_.add_run(summary);
     is_stale_ = true;
     update_call_.request();
   });
@@ -160,6 +172,13 @@ void RunQueue::describe_position(pb::RunStatus& status) const {
     status.set_is_blocked(is_blocked_by_lost_part(*summary) ||
                           (is_blocked_by_predecessor(entry) &&
                            (is_held(*predecessor) || awaits_queue(*predecessor))));
+    if (status.awaits_start() && !status.control().is_held() && awaits_other_node(*summary)) {
+      status.clear_awaits_start();
+      status.set_stall_cause(
+          fmt::format("the run's workers have died on every node that tried it, so it waits for "
+                      "the other queued runs{}{}",
+                      status.stall_cause().empty() ? "" : "; ", status.stall_cause()));
+    }
   }
   if (!status.awaits_start()) return;
   const auto position =
@@ -251,6 +270,8 @@ void RunQueue::update() {
   position_indexes_.clear();
   positions_.clear();
   const Catalog& catalog = context_.catalog;
+  order_.reload_runs(catalog);
+  due_failed_disks_.clear();
   stalled_counts_.clear();
   for (const auto& [run_id, summary] : catalog.get_active_table().get_entries()) {
     if (!summary.awaits_lost_part() || awaits_queue(summary)) continue;
@@ -261,11 +282,10 @@ void RunQueue::update() {
     return due_times_.clear();
   }
 
-  // These runs have a limit of their own, so that they keep no other model's runs queued.
-  const std::map<std::string, int> failing_counts = count_runs_of_failing_requirements(context_);
   std::vector<const pb::RunSummary*> summaries;
   std::vector<StartCandidate> candidates;
   std::vector<int> blocked_indexes;
+  bool has_untried_run = false;
   for (const std::string& run_id : catalog.get_active_run_ids()) {
     const pb::RunSummary& summary = *catalog.find(run_id);
     const pb::RunIndexEntry& entry = summary.index_entry();
@@ -277,17 +297,21 @@ void RunQueue::update() {
       if (awaits_queue(summary)) blocked_indexes.push_back(index);
       continue;
     }
-    if (!awaits_queue(summary) && failing_counts.contains(entry.requirements())) continue;
+    const bool is_failing = has_only_failed_nodes(context_.membership, summary);
+    has_untried_run |= awaits_queue(summary) && !is_failing;
     const Precedence precedence = get_precedence(summary, entry);
-    candidates.push_back({.run_id = run_id,
-                          .owner = entry.owner(),
-                          .priority_rank = get_priority_rank(precedence.priority),
-                          .deadline_at_ms = precedence.deadline_at_ms,
-                          .is_deadline_infeasible = precedence.is_deadline_infeasible,
-                          .submitted_at_ms = entry.submitted_at_ms(),
-                          .serial_time_ms = 1e-3 * entry.nominal_work(),
-                          .is_started = !awaits_queue(summary),
-                          .index = index});
+    candidates.push_back(
+        {.run_id = run_id,
+         .owner = entry.owner(),
+         .priority_rank = is_failing ? kFailingRunRank : get_priority_rank(precedence.priority),
+         .deadline_at_ms = precedence.deadline_at_ms,
+         .is_deadline_infeasible = precedence.is_deadline_infeasible,
+         .submitted_at_ms = entry.submitted_at_ms(),
+         .queue_offset_ms = entry.queue_offset_ms(),
+         .queue_round = entry.queue_round(),
+         .serial_time_ms = 1e-3 * entry.nominal_work(),
+         .is_started = !awaits_queue(summary),
+         .index = index});
   }
   promote_long_runs(candidates, get_started_limit() / 2);
   sort_candidates(candidates);
@@ -295,7 +319,7 @@ void RunQueue::update() {
     if (!run.is_started) position_indexes_.push_back(run.index);
   }
   std::ranges::stable_sort(blocked_indexes, {}, [&](int index) {
-    return summaries[index]->index_entry().submitted_at_ms();
+    return get_queue_time_ms(summaries[index]->index_entry());
   });
   position_indexes_.insert(position_indexes_.end(), blocked_indexes.begin(), blocked_indexes.end());
   double work = 0;
@@ -305,23 +329,33 @@ void RunQueue::update() {
     work += summaries[index]->index_entry().nominal_work();
   }
 
-  const int started_limit = get_started_limit();
-  const auto get_pool = [&](const StartCandidate& run) {
-    const pb::RunSummary& summary = *summaries[run.index];
-    const StartPool pool = find_pool(summary);
-    const auto failing = failing_counts.find(summary.index_entry().requirements());
-    if (failing == failing_counts.end()) return pool;
-    const int limit = std::min(pool.limit, started_limit) - failing->second;
-    return limit > 0 ? StartPool{.id = compute_hash(failing->first, pool.id), .limit = limit}
-                     : kBlockedPool;
-  };
+  const auto get_pool = [&](const StartCandidate& run) { return find_pool(*summaries[run.index]); };
+  std::vector<std::string_view> due_ids =
+      select_due_runs(candidates, get_started_limit(), get_pool);
+  if (has_untried_run) find_failing_runs();
+  for (const auto& [run_id, disk_ids] : due_failed_disks_) due_ids.push_back(run_id);
   std::map<std::string, Instant> due_times;
-  for (const std::string_view run_id : select_due_runs(candidates, started_limit, get_pool)) {
+  for (const std::string_view run_id : due_ids) {
     const auto known = due_times_.find(std::string(run_id));
     due_times.emplace(run_id, known == due_times_.end() ? updated_at_ : known->second);
   }
   due_times_ = std::move(due_times);
   for (const auto& [run_id, due_at] : due_times_) start_handler_(run_id, due_at);
+}
+
+DiskIds RunQueue::get_due_failed_disks(const std::string& run_id) const {
+  const auto entry = due_failed_disks_.find(run_id);
+  return entry == due_failed_disks_.end() ? DiskIds() : entry->second;
+}
+
+// They return to the queue, so that the others start and the started runs stay within their limit.
+void RunQueue::find_failing_runs() {
+  for (const pb::Member* member : context_.membership.get_nodes()) {
+    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      DiskIds disk_ids = list_new_failed_disks(context_, *member, decline);
+      if (!disk_ids.empty()) due_failed_disks_.emplace(decline.run_id(), std::move(disk_ids));
+    }
+  }
 }
 
 }  // namespace parareal

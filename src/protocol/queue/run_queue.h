@@ -10,6 +10,7 @@
 
 #include "protocol/context/node_context.h"
 #include "protocol/queue/start_order.h"
+#include "protocol/queue/submission_order.h"
 
 namespace parareal {
 
@@ -18,23 +19,35 @@ inline constexpr Intervals kUnpublishedRunTimeout{30};
 // Whether most of the holders that are not retired are alive.
 bool can_change_register(const Membership& membership, const pb::RunSummary& summary);
 
+using DiskIds = std::vector<uint64_t>;
+
+// Returns a started run to the queue, and sets its failed_disk_ids. Returns false for any other
+// run, and if it has these IDs already.
+bool requeue_failing_run(pb::Register& value, const DiskIds& disk_ids);
+
 // The storage that the active runs need.
 int64_t count_reserved_disk_bytes(const NodeContext& context);
 
 class RunQueue {
  public:
   // Called repeatedly until the catalog shows the start. `due_at` is when the run became due.
+  // With get_due_failed_disks, requeue_failing_run is due instead of the start.
   using StartHandler = std::function<void(const std::string& run_id, Instant due_at)>;
 
   explicit RunQueue(NodeContext& context);
 
   void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
 
+  // Empty unless the run is due to return to the queue.
+  DiskIds get_due_failed_disks(const std::string& run_id) const;
+
   // Fails if the cluster is at its limit of active runs. Otherwise returns whether the new
   // run must await its start; call `end_submission` once it is created or refused.
   Result<bool> begin_submission(const std::string& run_id);
   // If the run `may_exist`, it counts until the catalog has it, or for kUnpublishedRunTimeout.
   void end_submission(const std::string& run_id, bool may_exist);
+  // For a new run that awaits its start.
+  void assign_position(pb::RunDefinition& definition) { order_.assign_position(definition); }
 
   pb::QueueStatus get_status() const;
   // The first `count` runs of the queue. Those with is_start_blocked are its last.
@@ -42,6 +55,7 @@ class RunQueue {
   // Whether the run awaits its predecessor or a lost part, and so counts against no limit.
   bool is_start_blocked(const pb::RunSummary& summary) const;
   // Sets is_blocked, and the queue_position and nominal_work_ahead of a run that awaits its start.
+  // Shows a run that awaits_other_node as stalled.
   void describe_position(pb::RunStatus& status) const;
 
   void handle_tick();
@@ -65,14 +79,17 @@ class RunQueue {
   StartPool compute_pool(const std::string& requirements) const;
   void update_if_stale();
   void update();
+  void find_failing_runs();
 
   NodeContext& context_;
   StartHandler start_handler_;
   std::map<std::string, Submission> submissions_;  // By run ID.
+  SubmissionOrder order_;
   // All as of the latest update.
   std::vector<Position> positions_;    // In order of run ID.
   std::vector<int> position_indexes_;  // In the order of the queue.
   std::map<std::string, Instant> due_times_;
+  std::map<std::string, DiskIds> due_failed_disks_;  // By run ID.
   std::unordered_map<std::string, StartPool> pools_by_requirements_;
   std::map<std::string, int> stalled_counts_;  // The runs that await a lost part, by data set ID.
   uint64_t view_version_ = 0;

@@ -13,7 +13,7 @@ namespace parareal {
 namespace {
 
 constexpr int kMinStartedLimit = 32;
-constexpr int kPriorityCount = 3;
+constexpr int kPriorityCount = kFailingRunRank + 1;
 constexpr double kLongRunShare = 0.25;
 
 using Urgency = std::tuple<int, bool, bool, int64_t>;
@@ -72,13 +72,15 @@ void promote_long_runs(std::vector<StartCandidate>& candidates, int max_count) {
 
 void sort_candidates(std::vector<StartCandidate>& candidates) {
   std::ranges::sort(candidates, {}, [](const StartCandidate& run) {
-    return std::tuple(get_urgency(run), !run.is_started, run.submitted_at_ms, run.run_id);
+    return std::tuple(get_urgency(run), !run.is_started, run.submitted_at_ms + run.queue_offset_ms,
+                      run.run_id);
   });
   std::map<std::pair<Urgency, std::string_view>, int> turn_counts;
   for (StartCandidate& run : candidates)
     run.owner_turn = turn_counts[{get_urgency(run), run.owner}]++;
   std::ranges::stable_sort(candidates, {}, [](const StartCandidate& run) {
-    return std::pair(get_urgency(run), run.owner_turn);
+    return std::tuple(get_urgency(run), run.owner_turn, !run.is_started,
+                      run.is_started ? 0 : run.queue_round);
   });
 }
 

@@ -11,14 +11,20 @@ namespace parareal {
 // A short run leaves its slot idle while it starts, transfers and saves.
 inline constexpr int kStartedRunsPerSlot = 4;
 
+// That of a run whose workers have died on every node that can solve it.
+inline constexpr int kFailingRunRank = 3;
+
 // A run that has not ended, is not held, and waits for no other run.
 struct StartCandidate {
   std::string_view run_id;
   std::string_view owner;
-  int priority_rank = 1;       // As get_priority_rank.
+  int priority_rank = 1;       // As get_priority_rank, or kFailingRunRank.
   int64_t deadline_at_ms = 0;  // 0 for none.
   bool is_deadline_infeasible = false;
   int64_t submitted_at_ms = 0;
+  // As in pb::RunDefinition.
+  int64_t queue_offset_ms = 0;
+  int64_t queue_round = 0;
   double serial_time_ms = 0;  // An estimate.
   bool is_started = false;
   int index = 0;  // For the caller.
@@ -40,7 +46,7 @@ int compute_started_limit(int solve_slot_count);
 void promote_long_runs(std::vector<StartCandidate>& candidates, int max_count);
 
 // Sorts by priority, then by deadline with the infeasible ones after the others, then by the owners
-// in turn, then by submission. An owner's started runs take its first turns.
+// in turn, then by round, then by submission. An owner's started runs take its first turns.
 void sort_candidates(std::vector<StartCandidate>& candidates);
 
 // Returns the queued runs among the first `limit` of the sorted `candidates`, without those beyond

@@ -43,8 +43,26 @@ void erase_deleted_runs(pb::DataSet& data_set, const Catalog& catalog) {
                    references.end());
 }
 
-bool add_reference(pb::RunDefinition& definition, const pb::DataSetReference& reference,
+// Leaves room for one reference, by erasing the oldest ones whose runs a list finds instead.
+void erase_indexed_runs(pb::DataSet& data_set, const std::string& data_set_id,
+                        const Catalog& catalog) {
+  auto& references = *data_set.mutable_references();
+  int excess_count = references.size() + 1 - kMaxReferenceCount;
+  const auto should_erase = [&](const pb::DataSetReference& reference) {
+    const pb::RunSummary* run = excess_count > 0 ? catalog.find(reference.run_id()) : nullptr;
+    if (!run || std::ranges::count(run->index_entry().data_set_ids(), data_set_id) == 0)
+      return false;
+    --excess_count;
+    data_set.set_has_unreferenced_runs(true);
+    return true;
+  };
+  references.erase(std::remove_if(references.begin(), references.end(), should_erase),
+                   references.end());
+}
+
+bool add_reference(pb::Register& value, const pb::DataSetReference& reference,
                    const Catalog& catalog) {
+  pb::RunDefinition& definition = *value.mutable_definition();
   auto& references = *definition.mutable_data_set()->mutable_references();
   const auto known =
       std::ranges::find(references, reference.run_id(), &pb::DataSetReference::run_id);
@@ -54,6 +72,7 @@ bool add_reference(pb::RunDefinition& definition, const pb::DataSetReference& re
   }
   if (known != references.end()) references.erase(known);
   erase_deleted_runs(*definition.mutable_data_set(), catalog);
+  erase_indexed_runs(*definition.mutable_data_set(), value.summary().run_id(), catalog);
   *references.Add() = reference;
   definition.mutable_data_set()->set_reference_version(definition.data_set().reference_version() +
                                                        1);
@@ -125,7 +144,7 @@ bool apply_data_set_request(pb::Register& value, const pb::DataSetRequest& reque
     case pb::DataSetRequest::kComplete:
       return set_content(*value.mutable_definition(), request.complete());
     case pb::DataSetRequest::kAddReference:
-      return add_reference(*value.mutable_definition(), request.add_reference(), catalog);
+      return add_reference(value, request.add_reference(), catalog);
     case pb::DataSetRequest::kDeleteDataSet:
       // The version only grows, so a holder that executes a refused request late refuses it too.
       if (value.definition().data_set().reference_version() !=

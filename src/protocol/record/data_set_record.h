@@ -6,6 +6,9 @@
 
 namespace parareal {
 
+// Each submission copies and stores the whole register, so older runs lose their references.
+inline constexpr int kMaxReferenceCount = 64;
+
 // A stored copy_count of 0 selects the default, which follows the size of the roster.
 int get_copy_count(const Membership& membership, const pb::DataSet& data_set);
 // The higher of two stored counts. The default counts as slightly above its minimum.

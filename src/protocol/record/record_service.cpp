@@ -311,7 +311,11 @@ void RecordService::start_due_run(const std::string& run_id, Instant due_at) {
   if (lacks_register(run_id)) return fetch_register(run_id);
   RecordReplica* replica = find_replica(run_id);
   if (!replica || !starting_run_ids_.insert(run_id).second) return;
-  replica->decide([](pb::Register& value, int64_t) { return start_run(value); },
+  const auto apply_change = [disk_ids = queue_.get_due_failed_disks(run_id)](pb::Register& value,
+                                                                             int64_t) {
+    return disk_ids.empty() ? start_run(value) : requeue_failing_run(value, disk_ids);
+  };
+  replica->decide(apply_change,
                   [this, run_id](std::optional<int>) { starting_run_ids_.erase(run_id); });
 }
 

@@ -205,6 +205,7 @@ void merge_control(const pb::RunSummary& other, RecoveredRun& run) {
 // The record of a referencing run may be on none of the given disks.
 void merge_data_set(const pb::DataSet& other, pb::DataSet& data_set) {
   data_set.set_copy_count(merge_copy_counts(data_set.copy_count(), other.copy_count()));
+  if (other.has_unreferenced_runs()) data_set.set_has_unreferenced_runs(true);
   std::set<std::string> run_ids;
   for (const pb::DataSetReference& reference : data_set.references())
     run_ids.insert(reference.run_id());

@@ -15,8 +15,9 @@ constexpr double kMillisecondsPerDay = 86'400'000;
 
 }  // namespace
 
-DataSetMaintainer::DataSetMaintainer(NodeContext& context, const RecordService& records)
-    : context_(context), records_(records) {
+DataSetMaintainer::DataSetMaintainer(NodeContext& context, const RecordService& records,
+                                     RunLister& lister)
+    : context_(context), records_(records), lister_(lister) {
   const auto track_data_set = [this](const pb::RunSummary& summary) {
     if (summary.is_data_set() && !summary.is_deleted()) entries_by_id_[summary.run_id()];
   };
@@ -70,9 +71,10 @@ bool DataSetMaintainer::maintain_data_set(const pb::Register& value, uint64_t vi
   entry = {hash, std::nullopt};
   is_working_ = true;
   if (should_delete) {
-    delete_data_set(context_, data_set_id, data_set, [=, this](const pb::ClientResponse& response) {
-      end_work(data_set_id, /*should_retry=*/response.error_code() != 0);
-    });
+    delete_data_set(context_, lister_, data_set_id, data_set,
+                    [=, this](const pb::ClientResponse& response) {
+                      end_work(data_set_id, /*should_retry=*/response.error_code() != 0);
+                    });
   } else {
     check_copies(data_set_id, data_set);
   }

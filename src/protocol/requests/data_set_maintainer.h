@@ -8,12 +8,13 @@
 
 #include "protocol/record/record_service.h"
 #include "protocol/requests/part_copier.h"
+#include "protocol/requests/run_listing.h"
 
 namespace parareal {
 
 class DataSetMaintainer {
  public:
-  DataSetMaintainer(NodeContext& context, const RecordService& records);
+  DataSetMaintainer(NodeContext& context, const RecordService& records, RunLister& lister);
 
   void handle_tick();
 
@@ -36,6 +37,7 @@ class DataSetMaintainer {
 
   NodeContext& context_;
   const RecordService& records_;
+  RunLister& lister_;
   PartCopier copier_{context_, /*awaits_slow_copies=*/true};
   std::map<std::string, Entry> entries_by_id_;
   Instant scanned_at_ = kDistantPast;

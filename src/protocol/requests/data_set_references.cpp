@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 
 #include "common/run_id.h"
 #include "protocol/core/failure.h"
@@ -126,10 +127,44 @@ void submit_with_references(NodeContext& context, const pb::ClientRequest::Submi
                  /*is_confirmed=*/false, handle_references);
 }
 
-void delete_data_set(NodeContext& context, const std::string& data_set_id,
+void add_unreferenced_runs(const Catalog& catalog, const std::string& data_set_id,
+                           pb::DataSet& data_set) {
+  if (!data_set.has_unreferenced_runs()) return;
+  std::set<std::string> run_ids;
+  for (const pb::DataSetReference& reference : data_set.references())
+    run_ids.insert(reference.run_id());
+  for (const auto& [run_id, summary] : catalog.get_table().get_entries()) {
+    if (std::ranges::count(summary.index_entry().data_set_ids(), data_set_id) > 0 &&
+        !run_ids.contains(run_id))
+      data_set.add_references()->set_run_id(run_id);
+  }
+}
+
+void delete_data_set(NodeContext& context, RunLister& lister, const std::string& data_set_id,
                      const pb::DataSet& data_set, ResponseHandler handler, bool is_dry_run) {
-  std::make_shared<Deletion>(context, data_set_id, data_set, is_dry_run, std::move(handler))
-      ->advance_lookups();
+  const auto look_up_runs = [&context, data_set_id, is_dry_run, handler](const pb::DataSet& value) {
+    std::make_shared<Deletion>(context, data_set_id, value, is_dry_run, handler)->advance_lookups();
+  };
+  if (!data_set.has_unreferenced_runs()) return look_up_runs(data_set);
+  pb::ClientRequest::ListRuns request;
+  request.mutable_filter()->set_data_set_id(data_set_id);
+  request.set_is_brief(true);
+  request.set_asks_all_nodes(true);
+  lister.list_runs(request, [=, &context](pb::ClientResponse list) {
+    if (list.error_code() != 0) return handler(std::move(list));
+    if (list.has_cluster()) {
+      return handler(make_error_response(make_error(ErrorCode::kUnavailable,
+                                                    "the nodes that do not answer may know of runs "
+                                                    "that need data set {:?}; start or remove them",
+                                                    data_set.name())));
+    }
+    pb::DataSet complete = data_set;
+    add_unreferenced_runs(context.catalog, data_set_id, complete);
+    for (const pb::RunStatus& run : list.runs()) {
+      if (!context.catalog.find(run.run_id())) complete.add_references()->set_run_id(run.run_id());
+    }
+    look_up_runs(complete);
+  });
 }
 
 void send_data_set_deletion(NodeContext& context, const std::string& data_set_id,

@@ -92,7 +92,7 @@ void DataSetService::handle_request(const pb::DataSetRequest& request,
         return complete_import(record, request.complete(), handler);
       case pb::DataSetRequest::kDeleteDataSet:
         return check_no_run_needs(list_lost_ids(context_.catalog, record), handler, [=, this] {
-          delete_data_set(context_, record.run_id(), record.data_set().data_set(), handler,
+          delete_data_set(context_, lister_, record.run_id(), record.data_set().data_set(), handler,
                           is_dry_run);
         });
       default:
@@ -127,6 +127,7 @@ void DataSetService::describe_copies(const pb::RunStatus& record, bool includes_
     *response.mutable_run() = record;
     pb::DataSetStatus& status = *response.mutable_run()->mutable_data_set();
     pb::DataSet& data_set = *status.mutable_data_set();
+    add_unreferenced_runs(context_.catalog, record.run_id(), data_set);
     for (const pb::Blob& blob : data_set.content().blobs()) {
       const std::vector<std::string>& names = locations.get_names(blob.digest());
       if (names.empty()) {
@@ -172,11 +173,19 @@ void DataSetService::copy_blobs(const pb::RunStatus& record, const Blobs& blobs,
   pb::ClientResponse response;
   std::vector<PartCopy> parts;
   int64_t new_size_bytes = 0;
+  std::map<Digest, int64_t> announced_sizes_bytes;
+  int64_t announced_bytes = 0;
   for (const pb::Blob& blob : blobs) {
+    withdraw_announcement(blob.digest());
     PartCopy part{blob, locations.get_names(blob.digest()), locations.get_names(blob.digest())};
     if (blobs_.contains(blob.digest())) part.source_names.push_back(own_name);
     if (part.source_names.empty()) {
       response.add_missing_digests(blob.digest());
+      // The client uploads it next, so a refusal after that would come too late.
+      const int missing_count =
+          count_missing_copies(context_.membership, blob.digest(), copy_count, {});
+      announced_bytes += missing_count * blob.size_bytes();
+      announced_sizes_bytes[blob.digest()] = (missing_count + 1) * blob.size_bytes();
       continue;
     }
     // The node that receives the uploads would otherwise keep all of them.
@@ -185,11 +194,19 @@ void DataSetService::copy_blobs(const pb::RunStatus& record, const Blobs& blobs,
                                                                copy_count, part.source_names);
     parts.push_back(std::move(part));
   }
-  if (const Result<void> space = check_disk_space(new_size_bytes); !space) {
+  // A client sends its parts to all nodes in turn, and each knows only of its own.
+  const int64_t node_count = announced_bytes > 0 ? std::ssize(context_.membership.get_roster()) : 1;
+  if (const Result<void> space = check_disk_space(new_size_bytes + announced_bytes, node_count);
+      !space) {
     if (space.error().code == ErrorCode::kResourceExhausted) {
       for (const pb::Blob& blob : blobs) blobs_.release_upload(blob.digest());
     }
     return handler(make_error_response(space.error()));
+  }
+  for (const auto& [digest, size_bytes] : announced_sizes_bytes) {
+    unsampled_size_bytes_ += announced_sizes_bytes_[digest] = size_bytes;
+    context_.messenger.start_timer(kSampleDelay,
+                                   [this, digest = digest] { withdraw_announcement(digest); });
   }
   // The uploads to this node are recent too.
   int64_t admitted_bytes = new_size_bytes;
@@ -211,11 +228,18 @@ void DataSetService::copy_blobs(const pb::RunStatus& record, const Blobs& blobs,
   copier_.copy_parts(record.run_id(), copy_count, std::move(parts), handle_copies);
 }
 
-Result<void> DataSetService::check_disk_space(int64_t size_bytes) const {
+void DataSetService::withdraw_announcement(const Digest& digest) {
+  if (const auto entry = announced_sizes_bytes_.extract(digest))
+    unsampled_size_bytes_ -= entry.mapped();
+}
+
+Result<void> DataSetService::check_disk_space(int64_t size_bytes, int64_t node_count) const {
   if (size_bytes == 0) return {};
   const Result<void> space = parareal::check_disk_space(context_, loads_, size_bytes);
   if (space) {
-    if (parareal::check_disk_space(context_, loads_, size_bytes + unsampled_size_bytes_)) return {};
+    if (parareal::check_disk_space(context_, loads_,
+                                   size_bytes + node_count * unsampled_size_bytes_))
+      return {};
     return make_error(ErrorCode::kUnavailable,
                       "the import's next copies need size_bytes={}, and wait until the storage "
                       "nodes report their free space after the previous {} bytes",

@@ -26,7 +26,9 @@ class DataSetService {
   void store_blobs(const pb::RunStatus& record, const Blobs& blobs, const ResponseHandler& handler);
   void copy_blobs(const pb::RunStatus& record, const Blobs& blobs, const BlobLocations& locations,
                   const ResponseHandler& handler);
-  Result<void> check_disk_space(int64_t size_bytes) const;
+  // Assumes that `node_count` nodes have each admitted unsampled_size_bytes_.
+  Result<void> check_disk_space(int64_t size_bytes, int64_t node_count) const;
+  void withdraw_announcement(const Digest& digest);
   void complete_import(const pb::RunStatus& record, const pb::DataSetContent& content,
                        const ResponseHandler& handler);
   void check_no_run_needs(const std::vector<std::string>& lost_ids,
@@ -42,6 +44,8 @@ class DataSetService {
   RunLister& lister_;
   PartCopier copier_{context_};
   int64_t unsampled_size_bytes_ = 0;  // Of the copies that the load samples may not show yet.
+  // The part of that for the blobs that a client is about to upload.
+  std::map<Digest, int64_t> announced_sizes_bytes_;
 };
 
 }  // namespace parareal

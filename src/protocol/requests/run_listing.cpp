@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kMaxConcurrentQueryCount = 64;
 constexpr Intervals kNeighbourTimeout{1};
 
-bool is_full_mesh(const NodeContext& context) {
-  return context.membership.get_roster().size() <= kMaxFullMeshSize;
+bool asks_all_nodes(const NodeContext& context, const pb::ClientRequest::ListRuns& request) {
+  return request.asks_all_nodes() || context.membership.get_roster().size() <= kMaxFullMeshSize;
 }
 
 Quorum make_live_quorum(const NodeContext& context) {
@@ -90,7 +90,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     const auto is_late = [&](const std::string& name) {
       return context_.late_nodes.contains(name);
     };
-    if (!is_full_mesh(context_) || !options_.referenced_node_name().empty() ||
+    if (!asks_all_nodes(context_, options_) || !options_.referenced_node_name().empty() ||
         !std::ranges::all_of(awaited_names_, is_late)) {
       return false;
     }
@@ -121,13 +121,13 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void start_queries() {
     const Quorum quorum = add_answers(empty_quorum_);
     // A node that was just cut off or paused still believes that the others are alive.
-    is_in_minority_ |=
-        2 * answers_.size() <= asked_count_ + 1 && !(is_full_mesh(context_) && quorum.is_met());
+    is_in_minority_ |= 2 * answers_.size() <= asked_count_ + 1 &&
+                       !(asks_all_nodes(context_, options_) && quorum.is_met());
     // A minority may know of every creation, but not of the later changes.
-    has_current_states_ = !is_full_mesh(context_) || quorum.is_met() ||
+    has_current_states_ = !asks_all_nodes(context_, options_) || quorum.is_met() ||
                           2 * answers_.size() > context_.membership.get_roster().size();
-    if (is_full_mesh(context_)) check_completeness(quorum);
-    if ((is_in_minority_ && (!is_full_mesh(context_) || response_.has_cluster())) ||
+    if (asks_all_nodes(context_, options_)) check_completeness(quorum);
+    if ((is_in_minority_ && (!asks_all_nodes(context_, options_) || response_.has_cluster())) ||
         (!has_current_states_ && reports_catalog_states(options_))) {
       return handler_(make_minority_response(context_, answers_.size()));
     }
@@ -281,11 +281,11 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   const bool is_in_minority =
       2 * live_count <= roster.size() && !make_live_quorum(context_).is_met();
   if (is_in_minority &&
-      !(is_full_mesh(context_) && make_live_quorum(context_).covers_creations())) {
+      !(asks_all_nodes(context_, request) && make_live_quorum(context_).covers_creations())) {
     return handler(make_minority_response(context_, live_count));
   }
   std::vector<std::string> names;
-  if (is_full_mesh(context_)) {
+  if (asks_all_nodes(context_, request)) {
     // A node that has just joined becomes a neighbour only at the next tick.
     for (const pb::Member* member : roster) {
       if (member == &context_.membership.get_self()) continue;

@@ -125,6 +125,7 @@ class RunRetry : public std::enable_shared_from_this<RunRetry> {
     // The user has retried only the predecessor, which does not release this run.
     is_held_ = source.has_ended_held() && !request_.predecessor_run_id().empty();
     job_ = make_retry_job(source);
+    if (request_.is_deadline_infeasible()) job_.set_is_deadline_infeasible(true);
     if (job_.retry_source().reused_slice_count() > 0)
       thinned_slice_count_ = source.thinned_slice_count();
     if (const auto failure = find_version_failure(context_.membership, job_.problem())) {

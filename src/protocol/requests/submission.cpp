@@ -123,6 +123,10 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
     definition.mutable_job()->mutable_model_description()->clear_initial_state();
   }
   definition.set_submitted_at_ms(context.runtime.get_environment().get_wall_time_ms());
+  // The retry of a continuation has the verdict of the run that it repeats.
+  if (job.has_retry_source() && job.deadline_at_ms() > 0 &&
+      job.deadline_at_ms() <= definition.submitted_at_ms())
+    definition.mutable_job()->set_is_deadline_infeasible(true);
   for (std::string& name : choose_placement(context.membership, run_id, job.problem())) {
     definition.add_placement(std::move(name));
   }
@@ -297,6 +301,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, 
   const Result<bool> awaits_start = queue.begin_submission(run_id);
   if (!awaits_start) return handler(make_error_response(awaits_start.error()));
   value->mutable_summary()->set_awaits_start(*awaits_start);
+  if (*awaits_start) queue.assign_position(*value->mutable_definition());
   if (request.submit().is_held()) {
     pb::RunControl hold;
     hold.set_is_held(true);

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "protocol/record/data_set_record.h"
 #include "protocol/runs/storage_estimate.h"
 #include "simulator/scenario.h"
 
@@ -159,6 +160,47 @@ TEST(DataSetTest, DeletionThatFoundTheRunUnknownFailsAfterItsConfirmation) {
   EXPECT_FALSE(data_set.is_deleted());
 }
 
+// Submits kMaxReferenceCount runs, and returns their IDs.
+std::vector<std::string> fill_references(Scenario& scenario, const DataSetClient& data_set) {
+  std::vector<std::string> run_ids;
+  pb::ClientRequest request = make_submission(scenario, data_set);
+  for (int index = 0; index < kMaxReferenceCount; ++index) {
+    request.mutable_submit()->set_request_id(std::to_string(index));
+    run_ids.push_back(scenario.get_cluster().execute_request(request).run().run_id());
+  }
+  return run_ids;
+}
+
+TEST(DataSetTest, RunBeyondTheReferencesKeepsItsDataSetUntilItIsDeleted) {
+  // The larger cluster's lists normally ask only the neighbours.
+  for (const int node_count : {3, 20}) {
+    Scenario scenario({.node_count = node_count, .problem = {.step_count = 2, .slice_count = 1}});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    DataSetClient data_set(cluster);
+    data_set.import_parts();
+    const std::string run_id =
+        cluster.execute_request(make_submission(scenario, data_set)).run().run_id();
+    scenario.get_loop().run_for(20s);
+    const std::vector<std::string> run_ids = fill_references(scenario, data_set);
+    const auto count_references = [&](bool includes_copies) {
+      const pb::ClientRequest request = data_set.make_request(
+          [&](pb::DataSetRequest& get) { get.mutable_get()->set_include_copies(includes_copies); });
+      return cluster.execute_request(request).run().data_set().data_set().references_size();
+    };
+    scenario.get_loop().run_for(20s);
+    EXPECT_EQ(count_references(/*includes_copies=*/false), kMaxReferenceCount);
+    EXPECT_EQ(count_references(/*includes_copies=*/true), kMaxReferenceCount + 1);
+
+    for (const std::string& id : run_ids) cluster.execute_request(make_delete_request(id));
+    for (SimulatedNode& node : cluster.get_nodes())
+      EXPECT_TRUE(
+          has_error(cluster.execute_request(node, data_set.make_deletion()), ErrorCode::kConflict));
+    cluster.execute_request(make_delete_request(run_id));
+    EXPECT_EQ(cluster.execute_request(data_set.make_deletion()).error_message(), "");
+    EXPECT_TRUE(data_set.is_deleted());
+  }
+}
+
 // Returns the messages to the holders that `request` has caused.
 std::vector<std::string> record_forwarded_requests(SimulatedCluster& cluster,
                                                    const pb::ClientRequest& request) {
@@ -279,6 +321,26 @@ TEST(DataSetTest, FastImportTakesNoSpaceThatARunHasReserved) {
   for (SimulatedNode& other : cluster.get_nodes()) free_bytes += other.get_disk().get_free_bytes();
   EXPECT_GE(free_bytes, estimate_storage_bytes(scenario.get_job()));
   EXPECT_LT(free_bytes, estimate_storage_bytes(scenario.get_job()) + 100'000);
+}
+
+TEST(DataSetTest, PartsAwaitTheirSpaceBeforeTheyAreUploaded) {
+  constexpr int64_t kCapacityBytes = 1 << 20;
+  Scenario scenario({.node_count = 3});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.get_disk().set_capacity_bytes(kCapacityBytes);
+  const DataSetClient data_set(scenario.get_cluster());
+  scenario.get_loop().run_for(5s);
+  const auto announce_part = [&](int index, int64_t size_bytes) {
+    pb::Blob part = make_part(index);
+    part.set_size_bytes(size_bytes);
+    return scenario.get_cluster().execute_request(
+        scenario.get_node(0), data_set.make_request([&](pb::DataSetRequest& request) {
+          *request.mutable_store_blobs()->add_blobs() = part;
+        }));
+  };
+  EXPECT_TRUE(has_error(announce_part(0, 2 * kCapacityBytes), ErrorCode::kResourceExhausted));
+  EXPECT_EQ(announce_part(1, kCapacityBytes / 2).missing_digests_size(), 1);
+  EXPECT_TRUE(has_error(announce_part(2, kCapacityBytes / 2), ErrorCode::kUnavailable));
 }
 
 TEST(DataSetTest, ImportIsRefusedWithoutSpaceInTwoFailureDomains) {

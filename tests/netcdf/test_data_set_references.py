@@ -1,4 +1,4 @@
-"""Data sets and saved states whose disks are lost, and the cost of a data set's references."""
+"""The cost of a data set's references."""
 
 import re
 from pathlib import Path
@@ -8,15 +8,10 @@ from support.data_sets import (
     write_forced_job,
     write_forcing,
 )
-from support.scenarios import (
-    assert_promise,
-    known_issue,
-)
 
 DATA_SET_INPUTS = {"data_set": "forcing"}
 
 
-@known_issue("hang-181", is_race=True)
 def test_submission_writes_as_much_with_many_runs_on_its_data_set(start_cluster, tmp_path):
     cluster = start_cluster(3, "--solve-slots", 0)
     write_forcing(tmp_path, day_count=4)
@@ -33,5 +28,6 @@ def test_submission_writes_as_much_with_many_runs_on_its_data_set(start_cluster,
         cluster.run("submit", job_path)
         return read_written_bytes() - start_bytes
 
-    first_bytes, _, last_bytes = map(measure_submission_bytes, (50, 400, 50))
-    assert_promise(last_bytes < 1.25 * first_bytes, (first_bytes, last_bytes))
+    # The register has up to 64 references.
+    _, first_bytes, _, last_bytes = map(measure_submission_bytes, (64, 50, 400, 50))
+    assert last_bytes < 1.25 * first_bytes
