@@ -284,7 +284,7 @@ paths:
               properties:
                 name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" }
                 owner: { type: string }
-                copies: { type: integer, minimum: 2, maximum: 16, description: "By default, half of the storage nodes, from 3 to 8." }
+                copies: { type: integer, minimum: 2, maximum: 16, description: "By default, a majority of the storage nodes, from 3 to 9." }
                 temporary: { type: boolean, description: It is deleted with its last run. }
                 request_id:
                   type: string

@@ -170,7 +170,7 @@ class Client:
         Args:
             job: As in `submit_job`. It needs only the table `model`.
             name: Of the data set.
-            copies: Of each part, on storage nodes. Default: half of those, from 3 to 8.
+            copies: Of each part, on storage nodes. Default: most of those, from 3 to 9.
         """
         with open_job_file(job) as path:
             options = {"name": name, "copies": copies}

@@ -19,7 +19,7 @@ inline constexpr size_t kMaxJobDataSetCount = 16;
 
 // One more than the disks whose loss a run's record can survive among that many storage nodes.
 constexpr int get_default_part_copy_count(int node_count) {
-  return std::max(kMinDefaultPartCopyCount, (std::min(node_count, kMaxRecordHolderCount) + 1) / 2);
+  return std::max(kMinDefaultPartCopyCount, std::min(node_count, kMaxRecordHolderCount) / 2 + 1);
 }
 
 }  // namespace parareal

@@ -4,10 +4,11 @@ import contextlib
 import shutil
 import sqlite3
 
+import pytest
 import xarray
 from support import faults
 from support.data_sets import import_forcing, list_data_sets, write_forced_job, write_forcing
-from support.harness import Client
+from support.harness import Client, format_toml
 from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, submit_to_node
 
 NODE_COUNT = 2
@@ -111,6 +112,36 @@ def test_ensemble_omits_the_retry_of_another_job(start_cluster, make_job, tmp_pa
     merge_directories(cluster, replaced_directories)
     difference = abs(fetch_temperature(tmp_path / "after.nc") - expected_temperature).max()
     assert difference == 0, f"the member's temperature differs by {difference} K"
+
+
+@pytest.mark.parametrize("is_same_ensemble", [False, True])
+def test_merge_separates_ensembles_without_a_common_submission(
+    start_cluster, tmp_path, is_same_ensemble
+):
+    cluster = start_cluster(NODE_COUNT, *HEARTBEAT_OPTIONS)
+    keys = {"continue_from": submit_to_node(cluster, 0, SLEEPING_JOB), "name": "study", "slices": 2}
+
+    def submit_ensemble(step_count, member_count):
+        ensemble = {"perturbation": {"count": member_count, "amplitude": 0.01}}
+        job_path = tmp_path / "study.toml"
+        job_path.write_text(format_toml(keys | {"steps": step_count, "ensemble": ensemble}))
+        return cluster.run("submit", job_path, "--request-id", "study").stdout.split()
+
+    if is_same_ensemble:
+        submit_ensemble(80, 2)
+    backup_directory = make_backup(cluster, tmp_path / "backup")
+    run_ids = submit_ensemble(80, 3)
+    cluster.run("cancel", *run_ids[:2])
+    retry_id = cluster.run("retry", run_ids[1]).stdout.split()[0]
+    cluster.run("delete", *run_ids[:2])
+    replaced_directories = restore_backup(cluster, backup_directory)
+    if not is_same_ensemble:
+        submit_ensemble(160, 2)
+    merge_directories(cluster, replaced_directories)
+    ensemble_id = cluster.read_json("status", run_ids[0])["ensemble"]["ensemble_id"]
+    members = cluster.send_request(0, "GET", f"/v1/ensembles/{ensemble_id}").body["members"]
+    expected_ids = [run_ids[0], retry_id, run_ids[2]] if is_same_ensemble else run_ids[:2]
+    assert [member["run_id"] for member in members] == expected_ids
 
 
 def test_retry_of_a_queued_continuation_has_its_job(start_cluster, make_job, tmp_path):

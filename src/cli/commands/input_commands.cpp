@@ -22,7 +22,7 @@ struct ImportCommand {
         .add_optional_text("--name", name, "Name of the data set; default: the job's name")
         .add_number(
             "--copies", copy_count, kMinPartCopyCount, kMaxPartCopyCount,
-            fmt::format("Copies of each part; default: half of the storage nodes, from {} to {}",
+            fmt::format("Copies of each part; default: most of the storage nodes, from {} to {}",
                         kMinDefaultPartCopyCount,
                         get_default_part_copy_count(kMaxRecordHolderCount)));
     connection.add_options(command, kLongRetryTimeoutS);

@@ -45,6 +45,31 @@ std::optional<bool> is_same_member(const std::vector<MemberVersion>& first_versi
   return is_same;
 }
 
+// Whether that cluster has had the very run of one of the versions, which it may have deleted
+// since.
+bool has_common_submission(const std::vector<MemberVersion>& versions, int rank) {
+  return std::ranges::any_of(versions, [&](const MemberVersion& version) {
+    const std::vector<OtherVersion>& others = version.run->other_versions;
+    const auto other = std::ranges::find(others, rank, &OtherVersion::source_rank);
+    return other != others.end() &&
+           get_submission_time_ms(other->value) == version.source.definition->submitted_at_ms();
+  });
+}
+
+// Has an entry for each of `members`, which is empty without evidence.
+std::map<int, std::optional<bool>> compare_members(const MemberVersions& members, int rank,
+                                                   const MemberVersions& versions_by_index,
+                                                   const EvidenceById& all_evidence) {
+  std::map<int, std::optional<bool>> equality_by_index;
+  for (const auto& [index, versions] : members) {
+    std::optional<bool>& is_same = equality_by_index[index];
+    if (versions_by_index.contains(index))
+      is_same = is_same_member(versions, versions_by_index.at(index), all_evidence);
+    if (!is_same.has_value() && has_common_submission(versions, rank)) is_same = true;
+  }
+  return equality_by_index;
+}
+
 void assign_ensemble(const MemberVersion& version, const std::string& ensemble_id, bool is_member) {
   RecoveredRun& run = *version.run;
   const std::string replacement_id = compute_replacement_id(ensemble_id);
@@ -76,13 +101,16 @@ void separate_ensemble(const std::string& ensemble_id,
                        const EvidenceById& all_evidence) {
   MemberVersions members;
   for (const auto& [rank, versions_by_index] : versions_by_rank) {
-    std::map<int, std::optional<bool>> equality_by_index;
-    for (const auto& [index, versions] : versions_by_index)
-      equality_by_index[index] = is_same_member(members[index], versions, all_evidence);
-    const bool is_same_ensemble = std::ranges::none_of(
-        equality_by_index, [](const auto& entry) { return entry.second == false; });
+    const auto equality_by_index = compare_members(members, rank, versions_by_index, all_evidence);
+    const auto has_equality = [&](bool is_same) {
+      return std::ranges::any_of(equality_by_index,
+                                 [&](const auto& entry) { return entry.second == is_same; });
+    };
+    const bool is_same_ensemble = members.empty() || (has_equality(true) && !has_equality(false));
     for (const auto& [index, versions] : versions_by_index) {
-      const bool is_member = equality_by_index[index].value_or(is_same_ensemble);
+      const bool is_member = equality_by_index.contains(index)
+                                 ? equality_by_index.at(index).value_or(false)
+                                 : is_same_ensemble;
       for (const MemberVersion& version : versions) {
         assign_ensemble(version, ensemble_id, is_member);
         if (!is_member) continue;

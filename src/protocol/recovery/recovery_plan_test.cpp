@@ -606,10 +606,8 @@ TEST(RecoveryPlanTest, MergeJoinsNoRetryOrMemberToAnotherJob) {
       history->submit_members(/*variant=*/history == &original);
     }
     const Merge merge(world, restored, original);
-    const auto has_common_member = [](const RecoveredRun& run) {
-      return run.has_other_job && get_job(run.value).has_ensemble();
-    };
-    if (std::ranges::none_of(merge.get_plan().runs, has_common_member)) continue;
+    const auto is_member = [](const auto& entry) { return !get_ensemble_id(entry.second).empty(); };
+    if (std::ranges::none_of(restored.get_records(), is_member)) continue;
     int expected_retry_count = 0;
     for (const RecoveredRun& run : merge.get_plan().runs) {
       separated_count += run.has_lost_retry_source && run.has_other_ensemble;

@@ -404,7 +404,7 @@ TEST(DataSetTest, DefaultCopiesSurviveAsManyLostDisksAsARecordOfAGrownCluster) {
   SimulatedCluster& cluster = scenario.get_cluster();
   DataSetClient data_set(cluster);
   data_set.import_parts();
-  for (const auto& [node_count, copy_count] : {std::pair(7, 4), {17, 8}}) {
+  for (const auto& [node_count, copy_count] : {std::pair(6, 4), {7, 4}, {17, 9}}) {
     while (std::ssize(cluster.get_nodes()) < node_count) cluster.add_node();
     scenario.get_loop().run_for(1min);
     for (int index = 0; index < kPartCount; ++index)
