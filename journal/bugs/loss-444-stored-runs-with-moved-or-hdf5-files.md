@@ -6,10 +6,10 @@
 
 **Cause.** The fixes of loss-140 and wrong-142 changed the bytes of stored problems too. The split check also expected the moved file from one launch.
 
-**Fix.** A problem of 0.5.0 saves no moved or copied file, and its HDF5 gets that release's copy if the copy has every dataset and attribute. A released state of such a problem needs only its own digest, and comes with the saved outputs.
+**Fix.** A problem of 0.5.0 saves no moved or copied file, and its HDF5 gets that release's copy if the copy has every dataset and attribute.
 In a new problem, a moved or copied restart file counts as carried (wrong-350), since its launch has not produced its content.
 
-**Rejected.** The copy of 0.5.0 even if it loses objects: an unfinished run would go on losing them. So a state from which 0.5.0 has deleted datasets is regenerated only with an explicit error.
+**Rejected.** The copy of 0.5.0 even if it loses objects: an unfinished run would go on losing them. Saved slices get it: see loss-527.
 
 **Cost.** A stored problem still saves no output that `cp -p` has made of an input, and `verify` does not report that. A restart file with a preserved time is neither scanned nor compared.
 

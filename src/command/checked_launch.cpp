@@ -136,7 +136,10 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
     }
   }
   for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
-    for (LaunchFile& file : *list) file.converts_hdf5 = launch.is_first_version();
+    for (LaunchFile& file : *list) {
+      file.converts_hdf5 = launch.is_first_version();
+      file.drops_hdf5_objects = request.overrides.drops_hdf5_objects;
+    }
   }
   restart::assign_output_kinds(files.outputs, [&](const std::string& placeholder) {
     const Result<std::string> text = launch.get_variables().render(placeholder);

@@ -180,7 +180,10 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
     return check->first_slice;
   }
 
-  Result<LaunchFiles> files = context.run_launch(steps.first_step_index, end_step, nullptr);
+  Result<LaunchFiles> files =
+      context.run_launch(steps.first_step_index, end_step, nullptr, "",
+                         {.drops_hdf5_objects = is_first_version && history.is_saved &&
+                                                !history.is_saved_after_upgrade});
   if (!files || slice_index == 0) return files;
   if (is_first_version && !history.is_saved &&
       (history.is_last_slice || end_step == options.boundary_steps.back()) &&

@@ -25,6 +25,8 @@ struct SliceHistory {
   restart::CheckedScope checked_scope{};
   const BlobFile* initial_state = nullptr;  // The run's, or null for none.
   bool is_saved = false;  // The caller has the slice's digests, so not even the first is checked.
+  // Of a saved slice of release 0.5.0's problem: a later release has computed it.
+  bool is_saved_after_upgrade = false;
   bool is_last_slice = false;  // Of a partial result.
 };
 

@@ -93,6 +93,7 @@ PARAREAL_LAZY_FUNCTION(nc_inq_grp_parent);
 PARAREAL_LAZY_FUNCTION(nc_inq_grpname);
 PARAREAL_LAZY_FUNCTION(nc_inq_grps);
 PARAREAL_LAZY_FUNCTION(nc_inq_type);
+PARAREAL_LAZY_FUNCTION(nc_inq_typeids);
 PARAREAL_LAZY_FUNCTION(nc_inq_unlimdim);
 PARAREAL_LAZY_FUNCTION(nc_inq_unlimdims);
 PARAREAL_LAZY_FUNCTION(nc_inq_var);

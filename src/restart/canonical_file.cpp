@@ -59,7 +59,7 @@ class FileCopier {
 
   // NetCDF hides some objects, such as an attribute with a name that it reserves.
   Result<bool> is_copy_complete(const std::filesystem::path& path) const {
-    if (!is_hdf5()) return true;
+    if (!is_hdf5() || file_.drops_hdf5_objects) return true;
     const Result<std::optional<Hdf5Objects>> objects =
         list_netcdf_objects(file_, file_.converts_hdf5);
     RETURN_IF_ERROR(objects);

@@ -148,6 +148,8 @@ TEST_F(CanonicalFileTest, ConvertsTheHdf5OfAStoredProblemOnlyIfNothingIsLost) {
   write_file_with_a_scale(file.path, H5T_STD_B8LE);
   const std::string bytes = read_content(file);
   EXPECT_TRUE(read_canonical_content(file) == bytes);
+  file.drops_hdf5_objects = true;
+  EXPECT_NE(read_canonical_content(file).find("_NCProperties"), std::string::npos);
 }
 
 TEST_F(CanonicalFileTest, DoesNotReadTheFilesThatAnHdf5FileNames) {

@@ -60,6 +60,21 @@ struct RepeatedLaunch {
     return !*is_equal;
   }
 
+  // Returns those of `mask_keys` on whose carried files the launch depends.
+  Result<std::set<uint64_t>> list_required_masks(const std::set<uint64_t>& mask_keys) const {
+    std::set<uint64_t> required_keys;
+    Result<bool> is_dependent =
+        mask_keys.empty() ? false : differs_without({.carried_keys = mask_keys}, files);
+    RETURN_IF_ERROR(is_dependent);
+    if (!*is_dependent) return required_keys;
+    for (const uint64_t key : mask_keys) {
+      if (mask_keys.size() > 1) is_dependent = differs_without({.carried_keys = {key}}, files);
+      RETURN_IF_ERROR(is_dependent);
+      if (*is_dependent) required_keys.insert(key);
+    }
+    return required_keys.empty() ? mask_keys : required_keys;  // Any one of them may suffice.
+  }
+
   // Whether the launch succeeds without the carried files, and then depends on the written ones.
   Result<bool> uses_written_files(const StartFileSelection& selection) const {
     const Result<LaunchFiles> others = run_without({.carried_keys = selection.carried_keys});
@@ -95,32 +110,34 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
 Result<bool> find_required_files(const SplitCheckContext& context, int64_t start_step,
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence) {
-  std::set<uint64_t> untested_keys = select_all_start_files(files).carried_keys;
-  for (const uint64_t key : evidence.required_mask_keys()) untested_keys.erase(key);
+  const auto [carried_keys, written_keys] = select_all_start_files(files);
   std::string listing;
   for (const auto& [name, is_carried] : files.start_files)
     listing += fmt::format("{}/{}/", is_carried, name);
-  const uint64_t listing_key = untested_keys.empty() ? 0 : compute_evidence_key(listing);
+  const uint64_t listing_key = carried_keys.empty() ? 0 : compute_evidence_key(listing);
   // A model's choice among its restart files changes only with these names.
-  const bool has_new_names = listing_key != evidence.listing_key();
+  if (listing_key == evidence.listing_key()) return false;
   evidence.set_listing_key(listing_key);
-  if (untested_keys.empty() || !has_new_names) return false;
   const RepeatedLaunch launch{context, start_step, end_step, files};
-  const auto depends_on_masks = [&](const std::set<uint64_t>& mask_keys) {
-    return launch.differs_without({.carried_keys = mask_keys}, files);
-  };
-  Result<bool> is_dependent = depends_on_masks(untested_keys);
-  if (!is_dependent || !*is_dependent) return is_dependent;
-  std::set<uint64_t> required_keys;
-  for (const uint64_t key : untested_keys) {
-    if (untested_keys.size() > 1) is_dependent = depends_on_masks({key});
-    RETURN_IF_ERROR(is_dependent);
-    if (*is_dependent) required_keys.insert(key);
+  std::set<uint64_t> untested_keys = carried_keys;
+  for (const uint64_t key : evidence.required_mask_keys()) untested_keys.erase(key);
+  const Result<std::set<uint64_t>> required_keys = launch.list_required_masks(untested_keys);
+  RETURN_IF_ERROR(required_keys);
+  evidence.mutable_required_mask_keys()->Add(required_keys->begin(), required_keys->end());
+  bool needs_comparison = !required_keys->empty();
+  // Required files cannot be left out. A slice that mistakes one for the newest ignores that.
+  for (const uint64_t key : evidence.required_mask_keys()) {
+    if (!carried_keys.contains(key) || !written_keys.contains(key) ||
+        std::ranges::count(evidence.ignored_mask_keys(), key) > 0) {
+      continue;
+    }
+    const Result<bool> is_used = launch.differs_without({.written_keys = {key}}, files);
+    RETURN_IF_ERROR(is_used);
+    if (*is_used) continue;
+    evidence.add_ignored_mask_keys(key);
+    needs_comparison = true;
   }
-  if (required_keys.empty()) required_keys = untested_keys;  // Any one of them suffices.
-  required_keys.insert(evidence.required_mask_keys().begin(), evidence.required_mask_keys().end());
-  evidence.mutable_required_mask_keys()->Assign(required_keys.begin(), required_keys.end());
-  return true;
+  return needs_comparison;
 }
 
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,

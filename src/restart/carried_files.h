@@ -26,8 +26,8 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
                                      const LaunchFiles& others);
 
 // Returns whether `files`, which a slice has written, depend on carried files of its start state
-// that no earlier slice has required. Then it adds them to `evidence`, and the caller must compare
-// the slice with one launch.
+// that no earlier slice has required, or ignore the newest of such files for the first time. Then
+// it adds them to `evidence`, and the caller must compare the slice with one launch.
 Result<bool> find_required_files(const SplitCheckContext& context, int64_t start_step,
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence);

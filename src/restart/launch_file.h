@@ -51,6 +51,7 @@ struct LaunchFile {
 
   // As in release 0.5.0, HDF5 that NetCDF has not written gets a canonical copy too, if complete.
   bool converts_hdf5 = false;
+  bool drops_hdf5_objects = false;  // Even if the copy is incomplete.
 };
 
 struct LaunchFiles {
@@ -67,6 +68,7 @@ struct StateOverrides {
   bool carries_files = false;  // Even if the problem's states have only the written files.
   // The model may be unable to run it. If it takes far longer than the slice, it fails early.
   bool is_probe = false;
+  bool drops_hdf5_objects = false;  // As in LaunchFile.
 };
 
 struct LaunchRequest {

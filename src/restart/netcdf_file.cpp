@@ -207,7 +207,10 @@ Result<std::unique_ptr<NetcdfFile>> NetcdfFile::open(const LaunchFile& file,
   // Version 4.9.0 computes _IsNetcdf4=0 for some of its own files.
   if (nc_inq_attlen(id, NC_GLOBAL, "_NCProperties", nullptr) != NC_NOERR)
     nc_get_att_int(id, NC_GLOBAL, "_IsNetcdf4", &is_netcdf);
-  if (is_netcdf == 0) netcdf.reset();
+  const auto has_user_types = [](int group_id) {
+    return !list_ids(std::bind_front(nc_inq_typeids, group_id)).empty();
+  };
+  if (is_netcdf == 0 || std::ranges::any_of(netcdf->group_ids_, has_user_types)) netcdf.reset();
   return netcdf;
 }
 

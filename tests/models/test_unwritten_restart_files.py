@@ -84,14 +84,16 @@ def test_continuation_gets_the_old_restart_files_of_its_predecessor(tmp_path: Pa
     assert (tmp_path / "run_1/slice_00001/state/restart_total").read_text() == "25\n"
 
 
-@pytest.mark.parametrize("needs_old_file", [False, True])
+@pytest.mark.parametrize("required_name", ["", "restart_.ice", "restart_0"])
 def test_slice_that_opens_an_old_restart_file_by_mistake_is_refused(
-    needs_old_file: bool, tmp_path: Path
+    required_name: str, tmp_path: Path
 ) -> None:
     """The last match is restart_9 once restart_10 exists."""
-    script = LAST_MATCH_SCRIPT.replace("OFFSET", "0")
-    if needs_old_file:
-        script += "\nif [ $1 = 0 ]; then echo 1 > restart_.ice; else read ice < restart_.ice; fi"
+    script = LAST_MATCH_SCRIPT.replace("$2 / 12 + OFFSET", "($2 + 11) / 12")
+    if required_name:
+        script += (
+            f"\nif [ $1 = 0 ]; then echo 0 > {required_name}; else read x < {required_name}; fi"
+        )
     error = run_serial(write_job(tmp_path, script, {}, 144, 12, state=["restart_*"]), exit_code=2)
     assert "steps 108 to 132 with a restart at step 120 differ" in error
 
@@ -198,3 +200,13 @@ def test_model_that_hangs_without_a_carried_file_completes(
     job_path = write_job(tmp_path, script, {}, state=["restart_*"])
     job_path.write_text(f"solve_timeout_s = 6\n{job_path.read_text()}")
     cluster.complete_run(job_path)
+
+
+def test_continuation_may_end_where_the_model_cannot_restart(tmp_path: Path) -> None:
+    """Like ROMS, the model restarts exactly only at even steps."""
+    script = """total=0; [ $1 = 0 ] || read total < restart_total
+if [ $1 = 0 ]; then echo 0 > restart_grid; else read grid < restart_grid || exit 3; fi
+echo $((total + $2 - $1 + $1 % 2)) > restart_total"""
+    job_path = write_job(tmp_path, script, {}, state=["restart_*"])
+    run_chain(job_path, [{"steps": 3, "slices": 1, "step_multiple": 2}])
+    assert (tmp_path / "run_1/slice_00000/state/restart_total").read_text() == "11\n"

@@ -39,12 +39,13 @@ Result<SolvedSlice> repeat_slice(const SavedResult& result, const CommandSolver&
   RETURN_IF_ERROR(slice);
   const pb::Certificate& saved = result.get_slices()[slice_index].certificate;
   const bool has_saved_state = slice->certificate.output().digest() == saved.output().digest();
-  // Release 0.5.0 may have saved an HDF5 output without some of its datasets.
-  const bool needs_only_state =
-      history.is_saved && problem.model().version() == kFirstCommandModelVersion;
-  if (has_saved_state && (needs_only_state || slice->certificate.diagnostics().digest() ==
-                                                  saved.diagnostics().digest())) {
+  if (has_saved_state && slice->certificate.diagnostics().digest() == saved.diagnostics().digest())
     return slice;
+  // Release 0.5.0 has saved HDF5 files without the objects that NetCDF hides, and later ones with.
+  if (history.is_saved && !history.is_saved_after_upgrade &&
+      problem.model().version() == kFirstCommandModelVersion) {
+    return repeat_slice(result, solver, slice_index, start_state,
+                        {.is_saved = true, .is_saved_after_upgrade = true});
   }
   return make_error(ErrorCode::kDataLoss,
                     "slice_index={}: the saved {} files differ from those of a launch on this host",
@@ -76,22 +77,16 @@ Result<SolvedSlice> regenerate_slice(const SavedResult& result, int slice_index,
 
 Result<void> write_selected_slice(const SavedResult& result, int slice_index,
                                   const SelectedSlice& selected, CommandOutput& output) {
-  Result<TemporaryBlob> state = TemporaryBlob();
-  const bool is_whole =
-      selected.end_step_index == get_end_step_index(result.get_job().get_problem(), slice_index);
-  if (!is_whole || (selected.needs_state && !result.has_output(slice_index))) {
+  if (selected.end_step_index != get_end_step_index(result.get_job().get_problem(), slice_index) ||
+      (selected.needs_state && !result.has_output(slice_index))) {
     const Result<SolvedSlice> slice =
         regenerate_slice(result, slice_index, selected.end_step_index);
     RETURN_IF_ERROR(slice);
-    const pb::Certificate& saved = result.get_slices()[slice_index].certificate;
-    if (!is_whole || slice->certificate.diagnostics().digest() == saved.diagnostics().digest()) {
-      return output.write_slice(selected, slice->certificate, slice->state.get(),
-                                slice->outputs ? &*slice->outputs : nullptr);
-    }
-    state = slice->state;
-  } else if (selected.needs_state) {
-    state = download_state(result, slice_index);
+    return output.write_slice(selected, slice->certificate, slice->state.get(),
+                              slice->outputs ? &*slice->outputs : nullptr);
   }
+  const Result<TemporaryBlob> state =
+      selected.needs_state ? download_state(result, slice_index) : TemporaryBlob();
   RETURN_IF_ERROR(state);
   const Result<TemporaryBlob> outputs =
       selected.needs_outputs ? download_outputs(result, slice_index) : TemporaryBlob();
