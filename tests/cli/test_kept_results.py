@@ -1,11 +1,13 @@
 """A failed solve keeps its finished slices, and no result replaces what the user still needs."""
 
 import json
+import os
 import re
 import signal
 import time
 from pathlib import Path
 
+import netCDF4
 import pytest
 import xarray
 from support.command_models import COUNTER_SCRIPT, read_files, write_counter_job
@@ -158,3 +160,30 @@ def test_derived_name_replaces_no_restart_file_or_rewritten_result(client, make_
         client.run("run", job_path, "--in-process", "--output", tmp_path, exit_code=2)
         assert path.read_bytes() == content
         xarray.load_dataset(tmp_path / "result.nc").assign(anomaly=1).to_netcdf(path)
+
+
+@pytest.mark.parametrize("value", [1.5, 1])
+def test_derived_name_replaces_no_result_with_an_appended_variable(
+    client, make_job, tmp_path, value
+):
+    output = {"means": 20, "sampling": 10, "snapshots": 20, "precision": "float32"}
+    job_path = make_job(**TINY_JOB, name="basin", output=output)
+    for _ in range(2):
+        client.run("run", job_path, "--in-process", "--output", tmp_path)
+    xarray.Dataset({"anomaly": value}).to_netcdf(tmp_path / "basin.nc", mode="a")
+    client.run("run", job_path, "--in-process", "--output", tmp_path, exit_code=2)
+    assert "anomaly" in xarray.load_dataset(tmp_path / "basin.nc")
+
+
+def test_derived_name_replaces_no_result_that_was_edited_in_place(client, make_job, tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError:
+        pytest.skip("tmp_path has no extended attributes")
+    arguments = ["run", make_job(**TINY_JOB, name="basin"), "--in-process", "--output", tmp_path]
+    client.run(*arguments)
+    time.sleep(0.05)  # Longer than a tick of the file system's clock.
+    with netCDF4.Dataset(tmp_path / "basin.nc", "r+") as file:
+        file["temperature"][:] = 99
+    client.run(*arguments, exit_code=2)
+    assert xarray.load_dataset(tmp_path / "basin.nc").temperature.max() == 99

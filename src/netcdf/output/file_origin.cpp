@@ -1,14 +1,30 @@
 #include "netcdf/output/file_origin.h"
 
 #include <netcdf.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <cmath>
+#include <cstdint>
 #include <string>
 
 #include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {
 namespace {
+
+constexpr const char* kTimeAttributeName = "user.parareal.mtime_ns";
+
+int64_t get_modification_time_ns(const struct stat& status) {
+  return status.st_mtim.tv_sec * int64_t{1'000'000'000} + status.st_mtim.tv_nsec;
+}
+
+bool is_modified_since_record(const std::filesystem::path& path) {
+  int64_t time_ns = 0;
+  struct stat status{};
+  return getxattr(path.c_str(), kTimeAttributeName, &time_ns, sizeof(time_ns)) == sizeof(time_ns) &&
+         stat(path.c_str(), &status) == 0 && get_modification_time_ns(status) > time_ns;
+}
 
 std::string read_global_text(int file_id, const char* name) {
   size_t length = 0;
@@ -21,16 +37,27 @@ bool has_global_attribute(int file_id, const char* name) {
   return nc_inq_attid(file_id, NC_GLOBAL, name, nullptr) == NC_NOERR;
 }
 
-// cdo and nco add a history, and xarray gives each float variable the fill value NaN.
-bool is_rewritten(int file_id) {
-  int variable_id = 0;
+// xarray gives each float variable the fill value NaN. In a result, all others have a long_name.
+bool is_foreign_variable(int file_id, int variable_id) {
+  nc_type type = NC_NAT;
+  nc_inq_vartype(file_id, variable_id, &type);
+  if (type != NC_DOUBLE && nc_inq_attid(file_id, variable_id, "long_name", nullptr) != NC_NOERR)
+    return true;
   size_t length = 0;
   double fill_value = 0;
-  return has_global_attribute(file_id, "history") ||
-         nc_inq_varid(file_id, "error_bound", &variable_id) != NC_NOERR ||
-         (nc_inq_attlen(file_id, variable_id, "_FillValue", &length) == NC_NOERR && length == 1 &&
-          nc_get_att_double(file_id, variable_id, "_FillValue", &fill_value) == NC_NOERR &&
-          std::isnan(fill_value));
+  return nc_inq_attlen(file_id, variable_id, "_FillValue", &length) == NC_NOERR && length == 1 &&
+         nc_get_att_double(file_id, variable_id, "_FillValue", &fill_value) == NC_NOERR &&
+         std::isnan(fill_value);
+}
+
+// cdo and nco add a history.
+bool is_rewritten(int file_id) {
+  int variable_count = 0;
+  nc_inq_nvars(file_id, &variable_count);
+  for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
+    if (is_foreign_variable(file_id, variable_id)) return true;
+  }
+  return has_global_attribute(file_id, "history");
 }
 
 FileOrigin classify_file(int file_id) {
@@ -46,6 +73,13 @@ FileOrigin classify_file(int file_id) {
 
 }  // namespace
 
+void record_modification_time(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0) return;
+  const int64_t time_ns = get_modification_time_ns(status);
+  fsetxattr(descriptor, kTimeAttributeName, &time_ns, sizeof(time_ns), /*flags=*/0);
+}
+
 FileOrigin read_file_origin(const std::filesystem::path& path) {
   // nc_open cannot mistake a canonical path for a URL.
   std::error_code error;
@@ -56,7 +90,9 @@ FileOrigin read_file_origin(const std::filesystem::path& path) {
   if (nc_open(local_path.c_str(), NC_NOWRITE, &file_id) != NC_NOERR) return FileOrigin::kUnknown;
   const FileOrigin origin = classify_file(file_id);
   nc_close(file_id);
-  return origin;
+  return origin == FileOrigin::kResult && is_modified_since_record(local_path)
+             ? FileOrigin::kRelatedFile
+             : origin;
 }
 
 }  // namespace parareal::netcdf

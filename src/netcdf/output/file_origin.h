@@ -12,6 +12,10 @@ enum class FileOrigin {
   kOtherProgram,
 };
 
+// Stores the modification time of a complete file in an extended attribute, so that a later edit in
+// place is recognized. Does nothing on a file system without such attributes.
+void record_modification_time(int descriptor);
+
 FileOrigin read_file_origin(const std::filesystem::path& path);
 
 }  // namespace parareal::netcdf

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <tuple>
 
+#include "netcdf/output/file_origin.h"
 #include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {
@@ -210,6 +211,7 @@ Result<void> OutputFile::close_file() {
   RETURN_IF_ERROR(status_);
   if (writeback_.valid()) writeback_.get();
   if (fsync(descriptor_.get()) != 0) return make_errno_error("fsync", path_);
+  record_modification_time(descriptor_.get());
   return {};
 }
 
