@@ -6,7 +6,7 @@
 
 **Cause.** The retry kept the stored bundle's runtime, and a submission that cannot be placed is unavailable.
 
-**Fix.** If no node with slots has the run's isolation but one has the other, the retry takes that, as a continuation does. A missing model is refused with its remedy, and so is a bundle that no node accepts, unless compute nodes are expected.
+**Fix.** If no node has the run's isolation but a storage node has the other, the retry takes that, as a continuation does. A missing model is refused with its remedy, and so is a bundle that no node accepts, unless compute nodes are expected.
 
 **Cost.** A retry's imported slices may have been solved under another isolation than it records.
 

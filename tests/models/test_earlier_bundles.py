@@ -4,7 +4,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from support.harness import Cluster, read_state
+from support.compute_nodes import list_members
+from support.harness import Cluster, read_state, wait_until
 from support.isolation import requires_namespaces
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.run_records import restart_with_keys
@@ -56,3 +57,16 @@ def test_retry_takes_the_isolation_of_the_nodes(
     assert "allow_job_code" in cluster.run("retry", run_id, exit_code=2).stderr
     restart_with_keys(cluster, allow_job_code=True, isolation="namespace")
     assert cluster.read_json("retry", run_id)["isolation"] == "namespace"
+
+
+@requires_namespaces
+def test_retry_keeps_the_isolation_of_an_absent_fleet(
+    start_cluster: Callable[..., Cluster], make_job: JobFactory, tmp_path: Path
+) -> None:
+    compile_slab_plugin(tmp_path)
+    cluster = start_cluster(3, "--solve-slots", 0)
+    run_id = cluster.submit(make_job(model={"source": "slab.so"}))
+    cluster.run("cancel", run_id)
+    cluster.start_compute_node("unisolated", isolation="none")
+    wait_until(lambda: "unisolated" in list_members(cluster))
+    assert cluster.make_client(0).read_json("retry", run_id)["isolation"] == "namespace"

@@ -201,6 +201,21 @@ TEST_F(BundleBuilderTest, RefusesPackagedVariableThatIsAFunctionOfLibc) {
   EXPECT_EQ(get_packing_error(), "");
 }
 
+TEST_F(BundleBuilderTest, RefusesPackagedVariableOfTheModelUnlessItHasAVersion) {
+  write_file("conda/conda-meta/history", "");
+  write_file("versions", "OCEAN_1 { global: *; };");
+  const auto link_package = [this](const std::string& source, const std::string& options) {
+    compile_library("conda/lib/libocean.so", source, options);
+    compile_library("model/slab.so", "extern double gamma; double get_value() { return gamma; }",
+                    "-Lconda/lib -locean -Wl,-rpath,\"$PWD/conda/lib\"");
+  };
+  link_package("double gamma = 1.4;", "");
+  EXPECT_THAT(get_packing_error(), HasSubstr("'gamma' of libocean.so conflicts"));
+  link_package("double gamma = 1.4; double get_gamma() { return gamma; }",
+               "-Wl,--version-script=versions");
+  EXPECT_EQ(get_packing_error(), "");
+}
+
 TEST_F(BundleBuilderTest, RefusesInvalidDeclarations) {
   for (const auto& [config, expected_text] : std::map<std::string, std::string>{
            {"paths = ['a/../../table']", "'a/../../table' in slab.bundle.toml is outside"},

@@ -77,6 +77,13 @@ bool is_symbolic(Elf* elf) {
   return false;
 }
 
+bool has_version(const std::vector<Section>& version_tables, int symbol_index) {
+  GElf_Versym version = 0;
+  return !version_tables.empty() &&
+         gelf_getversym(version_tables.front().data, symbol_index, &version) != nullptr &&
+         version > VER_NDX_GLOBAL;
+}
+
 // Reads the dynamic segment, as the loader does. The section headers may be absent or differ.
 bool has_audit_entry(Elf* elf) {
   const std::optional<GElf_Phdr> segment = find_segment(elf, PT_DYNAMIC);
@@ -126,6 +133,7 @@ Result<ElfSymbols> read_elf_symbols(const std::filesystem::path& path) {
   RETURN_IF_ERROR(file);
   Elf* elf = file->handle.get();
   ElfSymbols symbols;
+  const std::vector<Section> version_tables = list_sections(elf, SHT_GNU_versym);
   for (const Section& table : list_sections(elf, SHT_DYNSYM)) {
     GElf_Sym symbol;
     for (int index = 1; gelf_getsym(table.data, index, &symbol) != nullptr; ++index) {
@@ -141,13 +149,19 @@ Result<ElfSymbols> read_elf_symbols(const std::filesystem::path& path) {
         if (gelf_getsym(table.data, GELF_R_SYM(relocation.r_info), &symbol) != nullptr &&
             GELF_ST_BIND(symbol.st_info) != STB_LOCAL &&
             GELF_ST_VISIBILITY(symbol.st_other) == STV_DEFAULT) {
-          symbols.referenced_names.insert(get_string(elf, table, symbol.st_name));
+          const std::string name = get_string(elf, table, symbol.st_name);
+          symbols.referenced_names.insert(name);
+          if (!has_version(version_tables, GELF_R_SYM(relocation.r_info)))
+            symbols.unversioned_names.insert(name);
         }
       }
     }
   }
   if (is_symbolic(elf)) {
-    for (const std::string& name : symbols.exported_names) symbols.referenced_names.erase(name);
+    for (const std::string& name : symbols.exported_names) {
+      symbols.referenced_names.erase(name);
+      symbols.unversioned_names.erase(name);
+    }
   }
   return symbols;
 }

@@ -26,6 +26,7 @@ struct ElfSymbols {
   std::set<std::string> variable_names;  // Those of exported_names that are data.
   // Those that the loader looks up in the process's global scope to apply a relocation.
   std::set<std::string> referenced_names;
+  std::set<std::string> unversioned_names;  // Those of referenced_names that match any version.
 };
 
 Result<ElfDependencies> read_elf_dependencies(const std::filesystem::path& path);

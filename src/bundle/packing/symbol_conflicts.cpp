@@ -30,12 +30,14 @@ Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
   }
   std::map<std::string, std::string> exporter_names;
   std::set<std::string> referenced_names;
+  std::set<std::string> unversioned_names;  // Also those of the packaged libraries.
   for (const fs::path& path : model_libraries) {
     Result<ElfSymbols> symbols = read_elf_symbols(path);
     RETURN_IF_ERROR(symbols);
     for (const std::string& name : symbols->exported_names)
       exporter_names.try_emplace(name, path.filename());
     referenced_names.merge(symbols->referenced_names);
+    unversioned_names.merge(symbols->unversioned_names);
   }
 
   // A packaged library may define one of libc's names on purpose, as libtirpc and libbsd do. But
@@ -47,10 +49,9 @@ Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
       continue;
     const Result<ElfSymbols> symbols = read_elf_symbols(dependency.source_path);
     RETURN_IF_ERROR(symbols);
-    for (const std::string& name : symbols->variable_names) {
-      if (symbols->referenced_names.contains(name))
-        variable_exporter_names.try_emplace(name, dependency.source_path.filename());
-    }
+    for (const std::string& name : symbols->variable_names)
+      variable_exporter_names.try_emplace(name, dependency.source_path.filename());
+    unversioned_names.insert(symbols->unversioned_names.begin(), symbols->unversioned_names.end());
   }
 
   std::vector<std::string> conflicts;
@@ -58,7 +59,8 @@ Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
     const Result<ElfSymbols> symbols = read_elf_symbols(path);
     RETURN_IF_ERROR(symbols);
     for (const std::string& name : symbols->exported_names) {
-      if (variable_exporter_names.contains(name) && !symbols->variable_names.contains(name)) {
+      if (variable_exporter_names.contains(name) && unversioned_names.contains(name) &&
+          !symbols->variable_names.contains(name)) {
         exporter_names.insert(variable_exporter_names.extract(name));
         referenced_names.insert(name);
       }

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <memory>
+#include <utility>
 
 #include "cli/jobs/command_job.h"
 #include "cli/jobs/job_model.h"
@@ -12,6 +13,24 @@
 #include "result/command_result.h"
 
 namespace parareal::cli {
+namespace {
+
+struct LaunchTimer {
+  // A launch is checked once per second, so a longer interval is a suspension of this process.
+  static constexpr double kMaxCheckIntervalS = 1.25;
+
+  double remaining_time_s = std::numeric_limits<double>::infinity();
+  double check_time_s = get_steady_time_s();
+
+  bool has_expired() {
+    const double time_s = get_steady_time_s();
+    const double interval_s = time_s - std::exchange(check_time_s, time_s);
+    if (interval_s <= kMaxCheckIntervalS) remaining_time_s -= interval_s;
+    return remaining_time_s <= 0;
+  }
+};
+
+}  // namespace
 
 Result<CommandSolver> create_command_solver(LoadedJob job) {
   RETURN_IF_ERROR(assign_local_cpu_class(job));
@@ -20,15 +39,14 @@ Result<CommandSolver> create_command_solver(LoadedJob job) {
   const double timeout_s = get_model_timeouts(job).solve_timeout_s;
   if (timeout_s == 0) return CommandSolver(*image, job.get_problem(), check_interrupt);
   // As on a node, each launch has the timeout once for each slice that it overlaps.
-  const auto deadline_s = std::make_shared<double>(std::numeric_limits<double>::infinity());
-  CommandSolver solver(*image, job.get_problem(), [timeout_s, deadline_s]() -> Result<void> {
-    if (get_steady_time_s() < *deadline_s) return check_interrupt();
+  const auto timer = std::make_shared<LaunchTimer>();
+  CommandSolver solver(*image, job.get_problem(), [timeout_s, timer]() -> Result<void> {
+    if (!timer->has_expired()) return check_interrupt();
     return make_error(ErrorCode::kModelFailure,
                       "the command computed for longer than solve_timeout_s={}", timeout_s);
   });
-  solver.set_launch_observer([timeout_s, deadline_s](int slice_count) {
-    *deadline_s = get_steady_time_s() + timeout_s * slice_count;
-  });
+  solver.set_launch_observer(
+      [timeout_s, timer](int slice_count) { *timer = {timeout_s * slice_count}; });
   return solver;
 }
 

@@ -60,22 +60,22 @@ Result<void> adapt_retried_bundle(const Membership& membership, const std::strin
                       run_id);
   }
   if (!problem.model().has_bundle()) return {};
-  const auto has_solver = [&](const pb::Problem& candidate) {
-    return std::ranges::any_of(membership.get_nodes(), [&](const pb::Member* member) {
-      return member->process().solve_slot_count() > 0 &&
-             has_model(*member, get_model_id(candidate));
+  const auto has_runtime = [](const auto& members, const pb::Problem& candidate) {
+    return std::ranges::any_of(members, [&](const pb::Member* member) {
+      return has_model(*member, get_model_id(candidate));
     });
   };
-  if (has_solver(problem)) return {};
+  if (has_runtime(membership.get_nodes(), problem)) return {};
   pb::Problem candidate = problem;
   candidate.mutable_model()->mutable_bundle()->set_isolation(
       problem.model().bundle().isolation() == pb::ISOLATION_NONE ? pb::ISOLATION_NAMESPACE
                                                                  : pb::ISOLATION_NONE);
-  if (has_solver(candidate)) {
+  // A single compute node does not decide, since the others may only be absent.
+  if (has_runtime(membership.get_roster(), candidate)) {
     problem = std::move(candidate);
   } else if (!expects_compute_nodes(membership)) {
     return make_error(ErrorCode::kConflict,
-                      "no node with solve slots accepts the model of run_id={}, which needs {}; "
+                      "no node accepts the model of run_id={}, which needs {}; "
                       "check the nodes' allow_job_code and isolation",
                       run_id, get_bundle_runtime(problem));
   }

@@ -19,7 +19,7 @@ bool runs_fine_solver(const pb::Member& member, const pb::Problem& problem);
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 
-// Gives the bundle of a retry the isolation of the nodes, as a new submission would get it. Fails
+// Gives the bundle of a retry the isolation of the storage nodes if no node has its own. Fails
 // with kConflict if the run lacks its model, or if no node accepts its bundle or is expected to.
 Result<void> adapt_retried_bundle(const Membership& membership, const std::string& run_id,
                                   pb::Problem& problem);
