@@ -141,7 +141,7 @@ void add_unreferenced_runs(const Catalog& catalog, const std::string& data_set_i
 }
 
 void delete_data_set(NodeContext& context, RunLister& lister, const std::string& data_set_id,
-                     const pb::DataSet& data_set, ResponseHandler handler, bool is_dry_run) {
+                     const pb::DataSet& data_set, const ResponseHandler& handler, bool is_dry_run) {
   const auto look_up_runs = [&context, data_set_id, is_dry_run, handler](const pb::DataSet& value) {
     std::make_shared<Deletion>(context, data_set_id, value, is_dry_run, handler)->advance_lookups();
   };

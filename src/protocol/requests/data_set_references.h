@@ -21,7 +21,8 @@ void submit_with_references(NodeContext& context, const pb::ClientRequest::Submi
 
 // `data_set` is from any version of the register. Fails with kConflict if a run needs it.
 void delete_data_set(NodeContext& context, RunLister& lister, const std::string& data_set_id,
-                     const pb::DataSet& data_set, ResponseHandler handler, bool is_dry_run = false);
+                     const pb::DataSet& data_set, const ResponseHandler& handler,
+                     bool is_dry_run = false);
 // The second part of delete_data_set, for a `deletion` that has the outcome of a dry run.
 void send_data_set_deletion(NodeContext& context, const std::string& data_set_id,
                             const pb::DataSetRequest::Delete& deletion,

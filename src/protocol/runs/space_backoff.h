@@ -7,6 +7,7 @@
 
 #include "protocol/core/runtime.h"
 #include "protocol/core/timing.h"
+#include "protocol/placement/state_space.h"
 
 namespace parareal {
 
@@ -22,18 +23,22 @@ class SpaceBackoff {
     max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
     retry_time_ = kDistantPast;
   }
-  void record_exhaustion(const Runtime& runtime, int slice_index) {
+  // `slice_bytes` is the size of the slice's own blobs.
+  void record_exhaustion(const Runtime& runtime, int slice_index, int64_t slice_bytes) {
     if (slice_index != slice_index_ || started_at_ == kDistantPast) return;
     const Duration attempt_time = runtime.get_time() - std::exchange(started_at_, kDistantPast);
     if (++exhaustion_count_ == 1) return;
+    // Other runs may have taken the rest. The margin grows, in case this run has.
+    sufficient_bytes_ = slice_bytes * (exhaustion_count_ + 2) / 4;
     retry_time_ = runtime.get_time() +
                   std::max(runtime.get_duration(kMinDelay), kDelayPerAttemptTime * attempt_time);
   }
-  // False once `free_bytes` exceed those of all attempts by more than a state.
+  // False once `free_bytes` exceed those of all attempts, or the slice's needs, by some states.
   bool must_wait(const Runtime& runtime, int slice_index, int64_t free_bytes,
                  int64_t state_size_bytes) const {
     return slice_index == slice_index_ && runtime.get_time() < retry_time_ &&
-           free_bytes <= max_free_bytes_ + state_size_bytes;
+           free_bytes <= max_free_bytes_ + state_size_bytes &&
+           free_bytes < sufficient_bytes_ + kRequiredStateCount * state_size_bytes;
   }
 
  private:
@@ -43,6 +48,7 @@ class SpaceBackoff {
   int slice_index_ = -1;
   int exhaustion_count_ = 0;
   int64_t max_free_bytes_ = 0;
+  int64_t sufficient_bytes_ = 0;
   Instant started_at_ = kDistantPast;  // Of the attempt in progress.
   Instant retry_time_ = kDistantPast;
 };

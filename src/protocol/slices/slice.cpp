@@ -327,7 +327,7 @@ void Slice::track_disk_space(bool is_owner) {
                              runtime.get_environment().get_free_disk_bytes());
   } else if (log_.count_blob_bytes() > kRequiredStateCount * run_->get_state_size_bytes()) {
     // A smaller slice fits wherever its run is admitted, so something else has filled the disk.
-    backoff.record_exhaustion(runtime, slice_index_);
+    backoff.record_exhaustion(runtime, slice_index_, log_.count_blob_bytes());
   }
 }
 
