@@ -140,20 +140,21 @@ void DeliveryService::handle_run(const std::string& run_id, const pb::ClientResp
       run.delivery().confirmed_at_ms() != 0)
     return release_entry(entry);
   if (!entry.delivery || !entry.delivery->has_definition(run)) create_delivery(entry, run);
-  if (run.state() != pb::RUN_STATE_RUNNING ||
-      count_deliverable_slices(run) > entry.progress.slice_count()) {
-    // A busy entry is not erased.
-    return ancestors_.add_ancestor_failure(
-        run, [this, &entry](const Result<pb::RunStatus>& result) {
-          result ? start_thread(entry, *result) : release_entry(entry);
-        });
-  }
   // The holder that has the last report may have been lost.
-  if (run.delivery().reported_slice_count() != entry.progress.slice_count() ||
-      run.delivery().slice_count() < entry.progress.slice_count() ||
-      run.delivery().error() != entry.progress.error())
+  if (run.state() == pb::RUN_STATE_RUNNING &&
+      count_deliverable_slices(run) <= entry.progress.slice_count() &&
+      (run.delivery().reported_slice_count() != entry.progress.slice_count() ||
+       run.delivery().slice_count() < entry.progress.slice_count() ||
+       run.delivery().error() != entry.progress.error()))
     backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
-  release_entry(entry);
+  // A busy entry is not erased.
+  ancestors_.add_ancestor_failure(run, [this, &entry](const Result<pb::RunStatus>& result) {
+    const bool is_outdated =
+        result && (result->state() != pb::RUN_STATE_RUNNING ||
+                   count_deliverable_slices(*result) > entry.progress.slice_count() ||
+                   result->disproving_failure_code() != entry.disproving_failure_code);
+    is_outdated ? start_thread(entry, *result) : release_entry(entry);
+  });
 }
 
 void DeliveryService::release_entry(Entry& entry) {
@@ -260,6 +261,7 @@ void DeliveryService::finish_attempt(const pb::RunStatus& run, const Result<void
   }
   if (outcome) {
     entry.progress = entry.delivery->get_progress();
+    entry.disproving_failure_code = run.disproving_failure_code();
   } else {
     ++failure_count_;
     set_error(run.run_id(), entry, outcome.error().message);

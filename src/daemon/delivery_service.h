@@ -49,6 +49,7 @@ class DeliveryService {
     int64_t reserved_bytes = 0;   // For its partial mean.
     int64_t submitted_at_ms = 0;  // Identifies the definition of `delivery`.
     pb::DeliveryProgress progress;
+    std::string disproving_failure_code;  // Of the run in the last successful attempt.
     std::shared_ptr<RunDelivery> delivery;
     std::shared_ptr<Attempt> attempt;
     std::future<void> thread_end;
