@@ -31,7 +31,7 @@ std::string replace_invalid_characters(std::string name) {
 
 std::string claim_unused_name(const std::string& model_name, Names& used_names) {
   std::string name = replace_invalid_characters(model_name);
-  while (!used_names.insert(name).second) name = replace_invalid_characters(name + '_');
+  while (!used_names.insert(name).second) name = replace_invalid_characters(name.append("_"));
   return name;
 }
 
