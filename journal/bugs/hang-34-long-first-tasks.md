@@ -27,5 +27,8 @@ was solved unsplit: two runs on six slots took 7.1 times their floor.
 **Cost.** A gang on one very slow node keeps a first task that has no parts for up to 128 minutes, like a gang on several nodes. A run waits for a task without parts
 even if that takes hours (hang-17).
 
+`GangSlotsTest.DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne` shows the first cost: a solve of 5 minutes takes 133 on a node that is 30 times as slow. Without a timing, that gang
+gives the same events as a healthy one with a long solve, whose hedge this fix removed.
+
 **Tests.** `GangSlotsTest.LongFirstTasksOfHealthyGangsAreNotHedged`, `GangThatWaitsForTheLongTaskOfAnotherIsNotHedged` and `TinyRunTest.StartsBesideLongFirstTasks` fail without
 the rules. The former test on real processes, which takes 80 s, passed once and was dropped in favour of the first.

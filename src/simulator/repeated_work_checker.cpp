@@ -46,6 +46,8 @@ void RepeatedWorkChecker::sample_cluster() {
   for (SimulatedNode& node : nodes_) {
     NodeHistory& history = node_histories_[node.get_index()];
     if (node.is_ready()) history.ready_at = now;
+    if (context_.network.has_faults(node.get_index()))
+      history.faulty_at = history.link_faulty_at = now;
     if (now - history.ready_at >= kMinFaultDuration * heartbeat_interval_ ||
         node.get_faults().sync_failure_probability > 0) {
       history.faulty_at = now;
@@ -54,7 +56,6 @@ void RepeatedWorkChecker::sample_cluster() {
     if (!is_recent(pause_end_time_)) pause_begin_time_ = now;
     pause_end_time_ = now;
   }
-  if (context_.network.has_faults()) network_faulty_at_ = now;
   for (const auto& [run_id, run] : context_.checker.get_runs()) {
     saved_times_[run_id].resize(run.knowledge.accepted_count, now);
   }
@@ -69,10 +70,11 @@ void RepeatedWorkChecker::check_task_start(const TaskStart& start) {
   const int slice_index = start.task.slice_index();
   const std::vector<Instant>& saved_times = saved_times_[start.run_id];
   // A node tests itself with slice 0.
-  if (slice_index == 0 || slice_index >= std::ssize(saved_times) ||
-      context_.checker.may_be_lost(start.run_id) ||
+  if (slice_index == 0 || start.node_index >= std::ssize(node_histories_) ||
+      slice_index >= std::ssize(saved_times) || context_.checker.may_be_lost(start.run_id) ||
       context_.checker.get_runs().at(start.run_id).may_be_deleted ||
-      is_recent(network_faulty_at_) || is_recent(context_.network.get_replay_time())) {
+      is_recent(node_histories_[start.node_index].link_faulty_at) ||
+      is_recent(context_.network.get_replay_time(start.run_id))) {
     return;
   }
   const Instant informed_time =

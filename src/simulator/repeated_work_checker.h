@@ -22,7 +22,8 @@ class RepeatedWorkChecker {
  private:
   struct NodeHistory {
     Instant ready_at{0};
-    Instant faulty_at = kDistantPast;  // Other nodes may have had to do without its copies.
+    Instant faulty_at = kDistantPast;       // Other nodes may have had to do without its copies.
+    Instant link_faulty_at = kDistantPast;  // It may have missed copies and the runs' progress.
   };
 
   // Repeats four times per heartbeat interval.
@@ -35,7 +36,6 @@ class RepeatedWorkChecker {
   std::deque<SimulatedNode>& nodes_;
   const Duration heartbeat_interval_;
   std::vector<NodeHistory> node_histories_;
-  Instant network_faulty_at_ = kDistantPast;
   // The latest period in which some node was paused, and so learned of no progress.
   Instant pause_begin_time_ = kDistantPast;
   Instant pause_end_time_ = kDistantPast;

@@ -53,8 +53,14 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
 }
 
 void SimulatedNetwork::replay_message(NetworkMessage message) {
-  replayed_at_ = loop_.get_time();
+  pb::Envelope envelope;
+  if (envelope.ParseFromString(message.bytes)) replay_times_[envelope.run_id()] = loop_.get_time();
   deliver_message(std::move(message));
+}
+
+Instant SimulatedNetwork::get_replay_time(const std::string& run_id) const {
+  const auto entry = replay_times_.find(run_id);
+  return entry == replay_times_.end() ? kDistantPast : entry->second;
 }
 
 void SimulatedNetwork::deliver_message(NetworkMessage message) {
@@ -100,14 +106,18 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
   return duration - fault.blob_delay + std::min(fault.blob_delay, kSlowTransferRepeatDelay);
 }
 
-bool SimulatedNetwork::has_faults() const {
-  const auto is_faulty = [](const auto& entry) {
+bool SimulatedNetwork::has_faults(int endpoint_index) const {
+  const auto has_endpoint = [&](const std::pair<int, int>& link) {
+    return link.first == endpoint_index || link.second == endpoint_index;
+  };
+  const auto is_faulty = [&](const auto& entry) {
     const LinkFault& fault = entry.second;
-    return fault.drops_messages || fault.drops_blobs ||
-           fault.message_delay + fault.blob_delay > Duration(0);
+    return has_endpoint(entry.first) && (fault.drops_messages || fault.drops_blobs ||
+                                         fault.message_delay + fault.blob_delay > Duration(0));
   };
   return conditions_.loss_probability > 0 || conditions_.stall_probability > 0 || filter_ ||
-         !blocked_directions_.empty() || std::ranges::any_of(link_faults_, is_faulty);
+         std::ranges::any_of(blocked_directions_, has_endpoint) ||
+         std::ranges::any_of(link_faults_, is_faulty);
 }
 
 bool SimulatedNetwork::are_linked(int first_index, int second_index) const {

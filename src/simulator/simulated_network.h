@@ -75,12 +75,13 @@ class SimulatedNetwork {
   void deliver_message(NetworkMessage message);
   // Delivers an old message again, which is a fault.
   void replay_message(NetworkMessage message);
-  Instant get_replay_time() const { return replayed_at_; }
+  // Of the latest one that was about the run.
+  Instant get_replay_time(const std::string& run_id) const;
 
   // Whether bulk data passes directly in both directions.
   bool are_linked(int first_index, int second_index) const;
   // Whether any traffic may be lost or held back.
-  bool has_faults() const;
+  bool has_faults(int endpoint_index) const;
   const NetworkConditions& get_conditions() const { return conditions_; }
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Blocks are counted, so that overlapping partitions end independently.
@@ -130,7 +131,7 @@ class SimulatedNetwork {
   std::function<void(const NetworkMessage&)> observer_;
   std::function<bool(const NetworkMessage&)> filter_;
   NetworkStatistics statistics_;
-  Instant replayed_at_ = kDistantPast;
+  std::map<std::string, Instant> replay_times_;  // By run ID.
   // Routine probes do not change the history of a scenario whose links are good.
   Random bulk_probe_random_ = loop_.get_random();
 };

@@ -120,22 +120,23 @@ def _is_released(run: RunTimeline, slice_index: int, inventory: Operation) -> bo
 def check_deleted_blobs(operations: list[Operation], runs: Timelines) -> Iterator[str]:
     """In an inventory after the final audit, no disk has a slice of a deleted run."""
     audit_start_s = _get_audit_start_time(operations)
-    stored_digests = {
-        digest
-        for operation in operations
-        if operation.kind == "inventory" and operation.start_s >= audit_start_s
-        for digests in operation.request["digests_by_disk"]
-        for digest in digests
-    }
+    copy_counts: collections.Counter[str] = collections.Counter()
+    for operation in operations:
+        if operation.kind == "inventory" and operation.start_s >= audit_start_s:
+            copy_counts |= count_copies(operation.request)
     end_s = max(operation.end_s for operation in operations)
-    # A continuation keeps its initial state. After a refusal, its node keeps that as an upload.
     for each in (operation for operation in operations if operation.kind == "continue"):
         job = each.request["job"]
-        is_kept = each.result in (Result.OK, Result.INDETERMINATE)
-        is_kept |= end_s < each.end_s + _UPLOAD_LIFETIME_S
-        if is_kept and job["predecessor_run_id"] in runs:
-            slices = runs[job["predecessor_run_id"]].get_reported_slices(math.inf)
-            stored_digests.discard(slices.get(job["predecessor_slice"], {}).get("sha256"))
+        if job["predecessor_run_id"] not in runs:
+            continue
+        slices = runs[job["predecessor_run_id"]].get_reported_slices(math.inf)
+        digest = slices.get(job["predecessor_slice"], {}).get("sha256")
+        # The clients delete no continuation, and one that may exist keeps its initial state.
+        if each.result in (Result.OK, Result.INDETERMINATE):
+            del copy_counts[digest]
+        elif end_s < each.end_s + _UPLOAD_LIFETIME_S:
+            copy_counts[digest] -= 1  # The node that has refused it keeps that as an upload.
+    stored_digests = set(+copy_counts)
     # Runs with equal model parameters can share blobs.
     kept_models = [run.job["model"] for run in runs.values() if not run.is_deleted()]
     for run in runs.values():

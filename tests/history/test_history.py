@@ -161,6 +161,14 @@ def keep_deleted_blobs(history):
     history.repeat_last("inventory")
 
 
+def keep_two_copies_for_a_refused_continuation(history: Falsifier) -> None:
+    digest = history.run.get_reported_slices(math.inf)[0]["sha256"]
+    history.repeat_last("delete")
+    job = {"predecessor_run_id": history.run.run_id, "predecessor_slice": 0}
+    history.append_operation("continue", {"job": job}, Result.CONFLICT)
+    history.repeat_last("inventory").request["digests_by_disk"] = [[digest], [digest]]
+
+
 def leave_slice_degraded(history):
     history.repeat_last("status", degraded_slice_count=1)
 
@@ -208,6 +216,7 @@ FALSIFICATIONS = {
     return_old_slice_count: "check_monotonic_reads",
     return_to_queue: "check_queued_state",
     keep_deleted_blobs: "check_deleted_blobs",
+    keep_two_copies_for_a_refused_continuation: "check_deleted_blobs",
     leave_slice_degraded: "check_runs_end",
     resurrect_run: "check_permanent_deletion",
     accept_conflicting_job: "check_request_ids",

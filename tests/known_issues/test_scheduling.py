@@ -107,3 +107,11 @@ def test_tiny_run_does_not_wait_for_a_slice_that_samples_output(start_cluster):
     wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
     time.sleep(5)  # A task that has just started is restarted at once.
     assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))
+
+
+@known_issue("hang-34")
+def test_first_task_leaves_a_very_slow_node() -> None:
+    run_disabled_simulator_test(
+        "GangSlotsTest.DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne",
+        "the slow node has kept the task",
+    )

@@ -72,6 +72,19 @@ ScenarioOptions make_long_slice_options(int node_count, int solve_slot_count, in
           .solve_slot_count = solve_slot_count};
 }
 
+// hang-34
+TEST(GangSlotsTest, DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne) {
+  for (int slow_index = 0; slow_index < 3 && !HasFailure(); ++slow_index) {
+    ScenarioOptions options = make_long_slice_options(3, /*solve_slot_count=*/2, /*slice_count=*/1);
+    options.max_tile_count = 2;
+    options.solve_duration = 5min;
+    Scenario scenario(options);
+    scenario.get_node(slow_index).set_worker_defect(WorkerDefect::kSlow);
+    submit_runs(scenario, scenario.get_job(), 1);
+    EXPECT_LT(wait_for_runs_s(scenario, 1), 1800) << "the slow node has kept the task";
+  }
+}
+
 TEST(GangSlotsTest, LongFirstTasksOfHealthyGangsAreNotHedged) {
   ScenarioOptions options = make_long_slice_options(2, /*solve_slot_count=*/2, /*slice_count=*/1);
   options.max_tile_count = 2;
