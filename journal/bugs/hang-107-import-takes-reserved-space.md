@@ -14,6 +14,4 @@ which precedes its upload, and assumes that every storage node has admitted as m
 
 **Cost.** Near the limit, an import pauses for up to six intervals.
 
-**Still open.** A command run reserves nothing, and its writes ignore other runs' reservations. Stopping it at that limit would let it keep a position in the queue while the reserved runs wait behind it, so that needs a change of the queue too.
-
 **Test.** `DataSetTest.FastImportTakesNoSpaceThatARunHasReserved`.

@@ -62,6 +62,7 @@ struct Node::Components {
         lister(context, neighbours, records, queue),
         clients(context, gossip, blobs, exchange, copies, loads, lister, queue) {
     serve_mode_exchanges(context, records);
+    queue.set_unreserved_space(unreserved_space);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
                               *heartbeat.mutable_offer() = delegator.get_announced_offer();

@@ -7,7 +7,8 @@ import pytest
 from support import faults
 from support.compute_nodes import start_compute_nodes
 from support.harness import Cluster, wait_until
-from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB
+from support.run_records import restart_with_keys
+from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, TINY_JOB
 from support.shell_models import write_job
 
 
@@ -49,3 +50,17 @@ def test_command_run_waits_for_the_space_that_another_run_has_reserved(
 
     cluster.run("cancel", reserving_id)
     cluster.wait_for_state(run_id, "complete")
+
+
+def test_command_run_does_not_keep_the_run_queued_for_which_it_waits(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0, 1)
+    restart_with_keys(cluster, max_started_runs=1)
+    # The states are together larger than a disk.
+    script = "sleep 0.3; printf '%5000000d' $2 > restart.txt"
+    run_id = cluster.submit(write_job(tmp_path, script, {}, steps=30, slices=30))
+    job = {"steps": 16, "slices": 16, "model": {"grid": [128, 128, 8]}}
+    cluster.wait_for_state(cluster.submit_by_http(TINY_JOB | job), "complete")
+    assert cluster.get_status(run_id)["state"] == "running"

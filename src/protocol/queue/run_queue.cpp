@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/membership/run_control.h"
@@ -12,6 +13,8 @@
 #include "protocol/placement/placement.h"
 #include "protocol/placement/state_space.h"
 #include "protocol/queue/index_entry.h"
+#include "protocol/slices/slice_replicator.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -332,6 +335,9 @@ void RunQueue::update() {
   const auto get_pool = [&](const StartCandidate& run) { return find_pool(*summaries[run.index]); };
   std::vector<std::string_view> due_ids =
       select_due_runs(candidates, get_started_limit(), get_pool);
+  for (const std::string_view run_id :
+       select_due_runs(list_awaited_runs(candidates, summaries), get_started_limit(), get_pool))
+    due_ids.push_back(run_id);
   if (has_untried_run) find_failing_runs();
   for (const auto& [run_id, disk_ids] : due_failed_disks_) due_ids.push_back(run_id);
   std::map<std::string, Instant> due_times;
@@ -341,6 +347,30 @@ void RunQueue::update() {
   }
   due_times_ = std::move(due_times);
   for (const auto& [run_id, due_at] : due_times_) start_handler_(run_id, due_at);
+}
+
+std::vector<StartCandidate> RunQueue::list_awaited_runs(
+    const std::vector<StartCandidate>& candidates,
+    const std::vector<const pb::RunSummary*>& summaries) {
+  std::map<std::string_view, bool> command_flags;
+  const auto has_command = [&](const StartCandidate& run) {
+    const std::string& requirements = summaries[run.index]->index_entry().requirements();
+    const auto [entry, is_new] = command_flags.try_emplace(requirements);
+    if (pb::Problem problem; is_new && problem.ParseFromString(requirements))
+      entry->second = has_command_model(problem);
+    return entry->second;
+  };
+  const auto may_wait = [&](const StartCandidate& run) {
+    return run.is_started && has_command(run);
+  };
+  // The queue does not know the size of their states, and so assumes the largest.
+  if (unreserved_space_ == nullptr || std::ranges::none_of(candidates, may_wait) ||
+      !unreserved_space_->is_exceeded_by(kRequiredCopyCount * kMaxStreamedBlobSizeBytes)) {
+    return {};
+  }
+  std::vector<StartCandidate> runs = candidates;
+  std::erase_if(runs, has_command);
+  return runs;
 }
 
 DiskIds RunQueue::get_due_failed_disks(const std::string& run_id) const {

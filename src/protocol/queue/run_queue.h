@@ -11,6 +11,7 @@
 #include "protocol/context/node_context.h"
 #include "protocol/queue/start_order.h"
 #include "protocol/queue/submission_order.h"
+#include "protocol/runs/unreserved_space.h"
 
 namespace parareal {
 
@@ -37,6 +38,7 @@ class RunQueue {
   explicit RunQueue(NodeContext& context);
 
   void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
+  void set_unreserved_space(UnreservedSpace& space) { unreserved_space_ = &space; }
 
   // Empty unless the run is due to return to the queue.
   DiskIds get_due_failed_disks(const std::string& run_id) const;
@@ -80,9 +82,15 @@ class RunQueue {
   void update_if_stale();
   void update();
   void find_failing_runs();
+  // Returns the `candidates` without command models if those may be waiting for the space that the
+  // others have reserved, and otherwise none. StartCandidate::index refers to `summaries`.
+  std::vector<StartCandidate> list_awaited_runs(
+      const std::vector<StartCandidate>& candidates,
+      const std::vector<const pb::RunSummary*>& summaries);
 
   NodeContext& context_;
   StartHandler start_handler_;
+  UnreservedSpace* unreserved_space_ = nullptr;
   std::map<std::string, Submission> submissions_;  // By run ID.
   SubmissionOrder order_;
   // All as of the latest update.

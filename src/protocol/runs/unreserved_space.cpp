@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include "protocol/membership/run_control.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -39,8 +38,6 @@ std::optional<int64_t> UnreservedSpace::count_free_bytes() const {
 
 int64_t UnreservedSpace::count_reserved_bytes() const {
   int64_t size_bytes = 0;
-  int64_t queued_size_bytes = 0;
-  bool has_started_run = false;
   for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
     const pb::RunSummary& summary = *context_.catalog.find(run_id);
     pb::Problem problem;
@@ -51,12 +48,9 @@ int64_t UnreservedSpace::count_reserved_bytes() const {
         })) {
       continue;
     }
-    const bool is_queued = awaits_queue(summary) && !is_held(summary);
-    (is_queued ? queued_size_bytes : size_bytes) += summary.storage_bytes();
-    has_started_run |= !is_queued && !is_held(summary);
+    size_bytes += summary.storage_bytes();
   }
-  // Otherwise the queued runs may be waiting for the command runs to end.
-  return size_bytes + (has_started_run ? queued_size_bytes : 0);
+  return size_bytes;
 }
 
 }  // namespace parareal
