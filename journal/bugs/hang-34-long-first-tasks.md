@@ -31,4 +31,4 @@ even if that takes hours (hang-17).
 gives the same events as a healthy one with a long solve, whose hedge this fix removed.
 
 **Tests.** `GangSlotsTest.LongFirstTasksOfHealthyGangsAreNotHedged`, `GangThatWaitsForTheLongTaskOfAnotherIsNotHedged` and `TinyRunTest.StartsBesideLongFirstTasks` fail without
-the rules. The former test on real processes, which takes 80 s, passed once and was dropped in favour of the first.
+the rules. `tests/runs/test_long_first_tasks.py` shows it on real processes.

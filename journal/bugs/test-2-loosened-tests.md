@@ -30,3 +30,15 @@ expected-failure test. The new case loses the node just as early and for good, a
 **A test that was corrected meanwhile.** With a new schedule, `RestoredSliceRecreatesNoRetiredSlice` counted four tasks of the last saved slice.
 Its successor needed an iterate that no disk had synced, and that slice is not retired. The test now exempts this one slice, only once such a
 blob has been requested, and never at zero tolerance.
+
+## Unequal speeds, measured again in 0.6.0
+
+These are the ratios of the test's two nights for the cluster seeds 0 to 11, from `parareal-simulate night`. The test uses seed 0.
+
+| Heartbeat interval | Range | Mean | Above 1.01 |
+|---|---|---|---|
+| 60 s, the original | 0.91 to 1.16 | 1.03 | 7 of 12, among them seed 0 with 1.16 |
+| 3 s | 0.96 to 1.009 | 0.996 | 0 of 12 |
+
+The original fails, and 0.5.0 gives the same figures for it. With the short interval, 1% holds today, but six seeds are within 0.6% of it, and every change of the protocol
+draws another schedule. The limit stays at 5%.

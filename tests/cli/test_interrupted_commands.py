@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from support.harness import Client, wait_until
@@ -112,11 +113,18 @@ def test_model_that_dies_leaves_no_temporary_output(
         *command, make_job(**SLAB_JOB), *options, exit_code=None
     )
     assert "the model died" in process.stderr or "the model exited" in process.stderr
-    paths = [path.relative_to(output_directory) for path in output_directory.rglob("*")]
-    assert [path for path in paths if path.suffix == ".tmp"] == []
-    # The slices before the failure: a NetCDF file, three states and their label.
-    names = [str(path) for path in paths if (output_directory / path).is_file()]
-    assert len(names) == 5 and all("partial" in name for name in names), names
+    # The slices before the failure. `run` takes both paths as directories.
+    is_serial = command == ["serial"]
+    raw_directory = Path("raw/partial" if is_serial else "raw/job-0/partial")
+    expected_files = {
+        Path("result.partial.nc" if is_serial else "result.nc/job-0.partial.nc"),
+        raw_directory / "PARTIAL",
+        *(raw_directory / f"slice_{index:05}.f64" for index in range(3)),
+    }
+    expected_directories = {parent for path in expected_files for parent in path.parents[:-1]}
+    paths = {path.relative_to(output_directory) for path in output_directory.rglob("*")}
+    assert paths == expected_files | expected_directories
+    assert all((output_directory / path).is_file() for path in expected_files)
 
 
 def test_lock_of_the_caller_does_not_block_raw_output(client, make_job, tmp_path):

@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import pytest
 from support.harness import REPOSITORY
 
 
@@ -30,9 +31,10 @@ def test_readme_has_one_row_for_each_issue() -> None:
     assert [issue_id for issue_id in issue_ids if issue_ids.count(issue_id) > 1] == []
 
 
-def test_page_names_only_issues_of_the_readme() -> None:
+@pytest.mark.parametrize("page_name", ["README.md", "docs/known-issues.md"])
+def test_page_names_only_issues_of_the_readme(page_name: str) -> None:
     tested_ids, untested_ids = read_readme_ids()
-    page = (REPOSITORY / "docs/known-issues.md").read_text()
+    page = (REPOSITORY / page_name).read_text()
     page_ids = set(re.findall(r"\b(?:loss|wrong|input|security|hang|promise|test)-\d+", page))
     assert page_ids
     assert page_ids <= {*tested_ids, *untested_ids}

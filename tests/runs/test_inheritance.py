@@ -54,7 +54,7 @@ def test_local_solves_include_the_inherited_error(cluster, make_job, tmp_path):
     cluster.run("serial", make_job(**job, continue_from=first_id), "--restart", tmp_path / "a.nc")
     job_path = make_job(**job, continue_from={"path": "a.nc"})
     slices = cluster.read_json("run", "--in-process", job_path)["slices"]
-    assert [entry["error_bound"] for entry in slices] == pytest.approx([bound, bound], rel=1e-3)
+    assert [entry["error_bound"] for entry in slices] == pytest.approx([bound, bound])
     assert [entry["own_error_bound"] for entry in slices] == [0, 0]
 
 

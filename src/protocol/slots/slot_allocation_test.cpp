@@ -142,7 +142,10 @@ TEST(SlotAllocationTest, SmallImbalanceResizesNoGang) {
   RunRequests second = make_sequential_run(97);
   first.chain.held_count = second.chain.held_count = 20;
   EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 20);
-  first.chain.work = 115;
+  // The last held slot moves above a work ratio of 1.05 * 20.9 / 19.1, which is 111.45 / 97.
+  first.chain.work = 111;
+  EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 20);
+  first.chain.work = 112;
   EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 21);
 }
 
