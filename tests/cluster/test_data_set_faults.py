@@ -78,6 +78,53 @@ def test_killed_import_resumes(start_cluster: StartCluster, directory: Path) -> 
     wait_until(lambda: not any(find_blob_files(cluster, digest) for digest in digests))
 
 
+@pytest.mark.parametrize("blocked_request", ["large_part", "content", "none"])
+def test_repeated_import_uploads_no_stored_part(
+    start_cluster: StartCluster, tmp_path: Path, blocked_request: str
+) -> None:
+    """The first import ends before any large part, after all parts, or after its last request."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    write_forcing(tmp_path, day_count=40)
+    job_path = write_forced_job(tmp_path, make_file_inputs(), name="forcing")
+    blocked_paths: list[str] = []
+
+    def is_blocked(path: str, content: bytes) -> bool:
+        is_large_part = len(content) >= FULL_PART_SIZE_BYTES
+        if {"large_part": is_large_part, "content": path.endswith("/content")}.get(blocked_request):
+            blocked_paths.append(path)
+            return True
+        return False
+
+    def list_replicated_digests() -> list[str]:
+        paths = (cluster.get_data_directory(0) / "blobs").iterdir()
+        return [path.name for path in paths if len(find_blob_files(cluster, path.name)) == 3]
+
+    with (
+        start_proxy(cluster, tmp_path, is_blocked) as client,
+        client.start("input", "import", job_path) as process,
+    ):
+        try:
+            wait_until(lambda: blocked_paths or process.poll() is not None)
+            wait_until(lambda: len(list_replicated_digests()) >= 4)
+            stored_digests = list_replicated_digests()
+        finally:
+            process.kill()
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    faults.wait_until_caught_up(cluster)
+    expected_state = "complete" if blocked_request == "none" else "incomplete"
+    assert list_data_sets(cluster)["forcing"]["state"] == expected_state
+    cluster.kill_node(2)
+    status = cluster.read_json("input", "import", job_path)
+    assert status["state"] == "complete"
+    sizes_bytes = list_blobs(cluster)
+    stored_bytes = sum(sizes_bytes.get(digest, 0) for digest in stored_digests)
+    assert 0 < stored_bytes <= status["size_bytes"] - status["uploaded_bytes"]
+    assert (status["uploaded_bytes"] > 0) == (blocked_request == "large_part")
+    job_path = write_forced_job(tmp_path, {"data_set": "forcing"}, steps=156)
+    cluster.run("verify", cluster.complete_run(job_path), "--serial")
+
+
 def test_three_copies_survive_two_lost_disks_at_a_time(
     start_cluster: StartCluster, directory: Path
 ) -> None:

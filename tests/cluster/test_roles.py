@@ -1,5 +1,6 @@
 """Compute nodes that start from a copy of a storage node's configuration."""
 
+import contextlib
 import shutil
 import signal
 import tomllib
@@ -8,9 +9,20 @@ from pathlib import Path
 
 import pytest
 from support.compute_nodes import list_members
-from support.harness import Client, Cluster, assert_within_bounds, format_toml, wait_until
+from support.harness import (
+    TIMEOUT_S,
+    Client,
+    Cluster,
+    assert_within_bounds,
+    compute_digests,
+    format_toml,
+    poll_until,
+    wait_until,
+)
+from support.scenarios import start_command
 
 RETIRED_EXIT_CODE = 3
+UNAVAILABLE_EXIT_CODE = 3
 EXIT_TIMEOUT_S = 30
 
 
@@ -63,6 +75,50 @@ def test_compute_node_serves_every_command_while_a_storage_node_is_down(
     listing = client.run("list").stdout
     assert run_id in listing
     assert first_run_id not in listing
+
+
+def test_commands_wait_for_a_compute_node_that_has_not_joined(
+    cluster: Cluster, make_job: Callable[..., Path], tmp_path: Path
+) -> None:
+    first_process = cluster.start_compute_node("a")
+    wait_until_alive(cluster, "a")
+    job_path = make_job(steps=40, slices=4, tolerance=0)
+    run_id = cluster.complete_run(job_path)
+    cluster.run("fetch", run_id, "--raw", tmp_path / "expected")
+    cluster.kill_node(0)
+    first_process.kill()
+    first_process.wait()
+    # As before a node's start, the port refuses connections.
+    make_client(cluster, "a").run("submit", job_path, exit_code=UNAVAILABLE_EXIT_CODE)
+
+    commands = [
+        ("list",),
+        ("fetch", run_id, "--raw", tmp_path / "fetched"),
+        ("run", job_path, "--raw", tmp_path / "new"),
+    ]
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as pause_stack:
+            for index in (1, 2):
+                cluster.signal_node(index, signal.SIGSTOP)
+                pause_stack.callback(cluster.signal_node, index, signal.SIGCONT)
+            cluster.start_compute_node("b")
+            client = make_client(cluster, "b")
+
+            def has_refused_request() -> bool:
+                process = client.run("status", run_id, "--retry-timeout", 1, exit_code=None)
+                assert process.returncode == UNAVAILABLE_EXIT_CODE, process
+                return "has not joined" in process.stderr
+
+            wait_until(has_refused_request)
+            processes = [stack.enter_context(start_command(client, *args)) for args in commands]
+            assert not poll_until(lambda: any(p.poll() is not None for p in processes), 1.5)
+        outputs = [process.communicate(timeout=TIMEOUT_S) for process in processes]
+    assert [process.returncode for process in processes] == [0, 0, 0], outputs
+    assert run_id in outputs[0][0]
+    expected_digests = compute_digests(tmp_path / "expected")
+    assert len(expected_digests) == 4
+    assert compute_digests(tmp_path / "fetched") == expected_digests
+    assert compute_digests(tmp_path / "new" / job_path.stem) == expected_digests
 
 
 def test_silent_nodes_are_forgotten_and_a_paused_one_returns(

@@ -42,7 +42,7 @@ def test_model_registered_on_one_running_node_runs_on_all(cluster, tmp_path):
     solving_indexes = set()
 
     def has_every_node_solved():
-        """A run of short solves keeps its state on one node, so that takes several runs."""
+        """One short run need not use every node, so that takes several runs."""
         solving_indexes.update(list_solving_nodes(cluster, cluster.complete_run(job_path)))
         return solving_indexes == {0, 1, 2}
 
@@ -59,6 +59,20 @@ def test_model_registered_on_one_running_node_runs_on_all(cluster, tmp_path):
     assert fetch_values(cluster, cluster.submit(job_path), tmp_path)[-1] == 80
     later_path = write_job(tmp_path / "later.toml", **SLAB_JOB, continue_from=first_id)
     assert fetch_values(cluster, cluster.submit(later_path), tmp_path)[-1] == 16
+
+
+@pytest.mark.parametrize("solving_index", range(3))
+def test_only_node_with_slots_solves_a_model_that_is_registered_on_node_1(
+    cluster, tmp_path, solving_index
+):
+    cluster.stop_nodes()
+    for index in range(3):
+        cluster.configure_node(index, solve_slots=int(index == solving_index))
+    cluster.start_nodes()
+    register_model(cluster, 1, rate=1)
+    run_id = cluster.complete_run(write_job(tmp_path / "job.toml", **SLAB_JOB))
+    assert fetch_values(cluster, run_id, tmp_path) == [2, 4, 6, 8]
+    assert list_solving_nodes(cluster, run_id) == [solving_index]
 
 
 def test_node_with_outdated_files_does_not_decide_what_a_name_means(cluster, tmp_path):
