@@ -116,8 +116,10 @@ def test_ensemble_includes_a_member_that_was_submitted_alone(cluster, make_job, 
     assert process.returncode == 0, process.stderr
 
 
-@pytest.mark.parametrize("member_index", range(2))
-def test_retry_represents_a_deleted_member_of_a_queued_ensemble(cluster, tmp_path, member_index):
+@pytest.mark.parametrize(("member_index", "options"), [(0, []), (1, ["--request-id", "again"])])
+def test_retry_represents_a_deleted_member_of_a_queued_ensemble(
+    cluster, tmp_path, member_index, options
+):
     def submit_ensemble(amplitude, exit_code=0):
         ensemble = {"perturbation": {"count": 2, "amplitude": amplitude}}
         job = {"steps": 40, "slices": 4, "continue_from": first_id, "ensemble": ensemble}
@@ -128,7 +130,7 @@ def test_retry_represents_a_deleted_member_of_a_queued_ensemble(cluster, tmp_pat
     first_id = cluster.submit(write_job(tmp_path / "first.toml", **SLEEPING_JOB))
     run_ids = submit_ensemble(0.01)
     cluster.run("cancel", first_id)
-    retries = cluster.read_json("retry", first_id)["continuations"]
+    retries = cluster.read_json("retry", first_id, *options)["continuations"]
     cluster.run("delete", run_ids[member_index])
     retry_ids = {run["retried_run_id"]: run["run_id"] for run in retries}
     run_ids[member_index] = retry_ids[run_ids[member_index]]

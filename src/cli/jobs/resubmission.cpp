@@ -9,6 +9,24 @@ namespace parareal::cli {
 
 using nlohmann::json;
 
+namespace {
+
+// Whether the run is one of `run_ids`, or a retry of one with any request ID.
+Result<bool> is_or_retries_any(Connection& connection, std::string run_id,
+                               const std::set<std::string>& run_ids) {
+  for (std::set<std::string> visited_ids{""}; visited_ids.insert(run_id).second;) {
+    if (run_ids.contains(run_id)) return true;
+    const Result<RemoteRun> run = connection.get_run(run_id);
+    RETURN_IF_ERROR(run);
+    const Result<json> status = run->get_status();
+    RETURN_IF_ERROR(status);
+    run_id = status->value("retried_run_id", "");
+  }
+  return false;
+}
+
+}  // namespace
+
 Digest compute_overrides_digest(json document, const json& given_document) {
   document.erase("inherits_edges");
   document.erase("deadline");
@@ -41,9 +59,12 @@ Result<json> find_submitted_continuation(Connection& connection, const std::stri
     }
     RETURN_IF_ERROR(status);
     const bool is_retry = predecessor_ids.size() > 1;
-    if (predecessor_ids.contains(status->value("predecessor_run_id", "")) &&
-        (!is_retry || status->contains("ensemble"))) {
-      return status;
+    const std::string awaited_id = status->value("predecessor_run_id", "");
+    if (!is_retry && awaited_id == predecessor_id) return status;
+    if (is_retry && status->contains("ensemble")) {
+      const Result<bool> is_match = is_or_retries_any(connection, awaited_id, predecessor_ids);
+      RETURN_IF_ERROR(is_match);
+      if (*is_match) return status;
     }
     return make_error(ErrorCode::kNotFound, "run {} does not continue run {}", run_id,
                       predecessor_id);
