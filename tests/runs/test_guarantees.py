@@ -114,7 +114,10 @@ def test_model_error_fails_run_explicitly(start_cluster, make_job, tmp_path):
     assert outcome["event"] == "failed"
     assert len(events) <= 8
     cluster.run("fetch", run_id, "--raw", tmp_path / "result", exit_code=1)
-    cluster.run("serial", job, "--raw", tmp_path / "result", exit_code=1)
     assert not (tmp_path / "result").exists()
+    cluster.run("serial", job, "--raw", tmp_path / "result", exit_code=1)
+    assert [path.name for path in (tmp_path / "result").iterdir()] == ["partial"]
+    names = sorted(path.name for path in (tmp_path / "result/partial").iterdir())
+    assert names == ["PARTIAL", *(f"slice_{index:05}.f64" for index in range(8))]
     cluster.run("run", job, exit_code=1)
     cluster.run("run", "--in-process", job, exit_code=1)
