@@ -21,6 +21,8 @@ In the second row, the smallest budget leaves too little time for a new Python p
 
 **Cost.** At most 20 s of one slot per run, and 2 s for a model with tiles, whose gang a sample may suspend. That is 0.02% of a run of 30 hours (calculated). A tiny run ends about 0.4 s later.
 
+The repetitions first wrote to the run's log, where they displaced the output of its solves; `test_log_of_a_failed_run_is_bounded_and_ends_with_the_cause` showed that. Their output is now discarded.
+
 **Rejected.** Repeating a whole slice regardless of its time: beside a gang of 8 with 16 slices it adds 50%, and one pair of processes misses half of such models. Fixing the clock and the random numbers of the sandbox: FFTW
 reads the CPU's cycle counter, and timeouts inside a model would stop working.
 

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "common/artificial_cost.h"
+#include "common/file.h"
 #include "common/input_parts.h"
 #include "common/steady_time.h"
 #include "common/utf8.h"
@@ -88,6 +89,21 @@ std::set<size_t> find_later_parts(const pb::Problem& problem) {
   }
   return indexes;
 }
+
+// Discards what a host prints while this object exists. The repetitions of a sample would otherwise
+// displace the output of the run's solves in its log.
+class OutputSuppression {
+ public:
+  OutputSuppression() {
+    const FileDescriptor null_file(open("/dev/null", O_WRONLY | O_CLOEXEC));
+    if (saved_file_.get() >= 0) dup2(null_file.get(), STDERR_FILENO);
+  }
+  OutputSuppression(const OutputSuppression&) = delete;
+  ~OutputSuppression() { dup2(saved_file_.get(), STDERR_FILENO); }
+
+ private:
+  const FileDescriptor saved_file_{fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)};
+};
 
 class WorkerServer {
  public:
@@ -225,6 +241,7 @@ class WorkerServer {
       return model_ ? model_->get() : nullptr;
     };
     const pb::Problem problem = problem_;
+    const OutputSuppression suppression;
     const int64_t step_count = find_process_dependence(
         **model_, problem, request.task(), start_state,
         {solve_time_s, creation_time_s_, request.max_repetition_s(), replace_instance});
