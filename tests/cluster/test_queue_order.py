@@ -40,6 +40,17 @@ def test_owner_gets_a_turn_if_owners_outnumber_the_started_runs(cluster: Cluster
     assert 4 in list_start_order(cluster, run_ids)[:3]
 
 
+@pytest.mark.parametrize("command", ["cancel", "hold"])
+def test_runs_that_do_not_start_cost_their_owner_no_turns(cluster: Cluster, command: str) -> None:
+    run_ids = [
+        submit_to_node(cluster, 0, SLEEPING_JOB | {"owner": owner}, f"run-{index}")
+        for index, owner in enumerate(["third", *["first"] * 6, *["second"] * 5])
+    ]
+    cluster.run(command, *run_ids[1:6])
+    cluster.run("cancel", run_ids[0])
+    assert 0 in list_start_order(cluster, run_ids[6:])[:3]
+
+
 def test_wrong_clock_does_not_change_the_order(cluster: Cluster) -> None:
     faults.restart_with_clock(cluster, 2, 3600)
     run_ids: list[str] = []

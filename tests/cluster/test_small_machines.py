@@ -53,6 +53,23 @@ def start_node_with_small_cache(cluster: Cluster, directory: Path) -> None:
     )
 
 
+def test_urgent_run_does_not_wait_for_the_claims_of_lower_priorities(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(3, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+    start_node_with_small_cache(cluster, tmp_path / "cache")
+    job = SMALL_CACHE_JOB | {"splitting": False}
+    cost = {"mode": "sleep", "step_cost_us": 300e6}
+    for index in range(6):
+        model = job["model"] | {"seed": index}
+        low_job = job | {"priority": "low", "cost": cost, "model": model}
+        cluster.submit_by_http(low_job, f"low-{index}")
+    time.sleep(2)
+    cluster.wait_for_state(
+        cluster.submit_by_http(job | {"priority": "urgent"}, "urgent"), "complete"
+    )
+
+
 def test_chain_of_more_runs_than_a_cache_has_states_completes(
     start_cluster: Callable[..., Cluster], make_job: Callable[..., Path], tmp_path: Path
 ) -> None:

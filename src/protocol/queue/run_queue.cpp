@@ -311,7 +311,7 @@ void RunQueue::update() {
          .is_deadline_infeasible = precedence.is_deadline_infeasible,
          .submitted_at_ms = entry.submitted_at_ms(),
          .queue_offset_ms = entry.queue_offset_ms(),
-         .queue_round = entry.queue_round(),
+         .queue_round = order_.get_effective_round(entry),
          .serial_time_ms = 1e-3 * entry.nominal_work(),
          .is_started = !awaits_queue(summary),
          .index = index});

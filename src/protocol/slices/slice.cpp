@@ -344,7 +344,7 @@ void Slice::claim_disk_space(bool may_work, bool has_job) {
                                   ? kSolveStateCount
                                   : int64_t{computation_->has_tasks()};
   const int64_t input_count = size_bytes > 0 ? (input_bytes + size_bytes - 1) / size_bytes : 0;
-  space_claim_.set_states(state_count + input_count, size_bytes);
+  space_claim_.set_states(state_count + input_count, size_bytes, run_->get_precedence().get_rank());
 }
 
 bool Slice::is_backing_off() const {
@@ -367,7 +367,8 @@ bool Slice::must_wait_for_space() const {
   if (is_saved() || computation_->is_fetching()) return false;
   const int64_t free_bytes = context_.runtime.get_environment().get_free_disk_bytes();
   const int64_t size_bytes = run_->get_state_size_bytes();
-  const int64_t claimed_bytes = space_claim_.count_other_bytes(size_bytes);
+  const int64_t claimed_bytes =
+      space_claim_.count_other_bytes(size_bytes, run_->get_precedence().get_rank());
   const int64_t spare_bytes = free_bytes - claimed_bytes - run_->count_missing_input_bytes();
   if (slice_index_ > run_->get_progress().saved_count()) {
     // The frontier of an iterating run may need the whole disk for its checkpoint.
@@ -408,9 +409,10 @@ void Slice::detect_stall() {
     supervisor_.report_reserved_space();
   } else {
     const bool awaits_other_claims =
-        space_claim_.count_other_bytes(run_->get_state_size_bytes()) > 0 && !has_frontier_claim_ &&
-        !computation_->has_tasks() && !computation_->get_output().certificate &&
-        must_wait_for_space();
+        space_claim_.count_other_bytes(run_->get_state_size_bytes(),
+                                       run_->get_precedence().get_rank()) > 0 &&
+        !has_frontier_claim_ && !computation_->has_tasks() &&
+        !computation_->get_output().certificate && must_wait_for_space();
     supervisor_.check_stall(awaits_other_claims ? pb::SliceActivity::PHASE_QUEUED : phase,
                             is_blocking);
   }
