@@ -75,15 +75,16 @@ def test_run_fails_and_no_node_is_blamed(
 
 
 def test_difference_in_one_later_step_fails_the_run(cluster, tmp_path):
-    """The first call of a process is slow, which gives the sample its largest budget."""
+    """Step 20 of each slice differs. A slow first call gives the sample its largest budget."""
     compile_slab_plugin(
         tmp_path,
         header="#include <sys/random.h>\nstatic unsigned offset, call_count;",
         create_body="if (getrandom(&offset, sizeof(offset), 0) < 0) return 1;",
         fine_body="""if (call_count++ == 0) usleep(50000);
-        if (first_step_index <= 777 && 777 < first_step_index + step_count) state[0] += offset;""",
+        const int64_t first_index = first_step_index % 2500000;
+        if (first_index <= 20 && 20 < first_index + step_count) state[0] += offset;""",
     )
-    keys = SLAB_JOB | {"steps": 10**7, "slices": 2, "model": {"source": "slab.so"}}
+    keys = SLAB_JOB | {"steps": 10**7, "slices": 4, "model": {"source": "slab.so"}}
     run_id = cluster.submit(write_job(tmp_path / "job.toml", **keys))
     status = cluster.wait_for_state(run_id, "complete", "failed")
     assert status.get("error", {}).get("code") == "nondeterministic_model"
