@@ -87,11 +87,16 @@ bool DataSetMaintainer::is_unreferenced(const pb::Register& value) const {
       static_cast<double>(context_.run_ages.get_age_ms(value.summary().run_id())) >
       kTemporaryRetentionDays * kMillisecondsPerDay;
   const auto& references = value.definition().data_set().references();
-  return !references.empty() &&
-         std::ranges::all_of(references, [&](const pb::DataSetReference& reference) {
-           const pb::RunSummary* run = context_.catalog.find(reference.run_id());
-           return run != nullptr ? run->is_deleted() : have_submissions_ended;
-         });
+  const auto is_stale = [&](const pb::DataSetReference& reference) {
+    const pb::RunSummary* run = context_.catalog.find(reference.run_id());
+    return run != nullptr ? run->is_deleted() : have_submissions_ended;
+  };
+  if (references.empty() || !std::ranges::all_of(references, is_stale)) return false;
+  // The register has only the newest references.
+  pb::DataSet other_runs;
+  other_runs.set_has_unreferenced_runs(value.definition().data_set().has_unreferenced_runs());
+  add_unreferenced_runs(context_.catalog, value.summary().run_id(), other_runs);
+  return std::ranges::all_of(other_runs.references(), is_stale);
 }
 
 void DataSetMaintainer::check_copies(const std::string& data_set_id, const pb::DataSet& data_set) {
