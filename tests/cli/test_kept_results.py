@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -187,3 +188,16 @@ def test_derived_name_replaces_no_result_that_was_edited_in_place(client, make_j
         file["temperature"][:] = 99
     client.run(*arguments, exit_code=2)
     assert xarray.load_dataset(tmp_path / "basin.nc").temperature.max() == 99
+
+
+def test_derived_name_replaces_no_subset_of_a_result(client, make_job, tmp_path):
+    arguments = ["run", make_job(**TINY_JOB, name="basin"), "--in-process", "--output", tmp_path]
+    client.run(*arguments)
+    path = tmp_path / "basin.nc"
+    subprocess.run(
+        ["cdo", "-s", "--no_history", "selname,temperature", path, tmp_path / "subset.nc"],
+        check=True,
+    )
+    content = (tmp_path / "subset.nc").replace(path).read_bytes()
+    client.run(*arguments, exit_code=2)
+    assert path.read_bytes() == content

@@ -50,14 +50,16 @@ bool is_foreign_variable(int file_id, int variable_id) {
          std::isnan(fill_value);
 }
 
-// cdo and nco add a history.
+// cdo and nco add a history by default, and a subset may lack a variable that every result has.
 bool is_rewritten(int file_id) {
   int variable_count = 0;
   nc_inq_nvars(file_id, &variable_count);
   for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
     if (is_foreign_variable(file_id, variable_id)) return true;
   }
-  return has_global_attribute(file_id, "history");
+  int bound_id = 0;
+  return has_global_attribute(file_id, "history") ||
+         nc_inq_varid(file_id, "error_bound", &bound_id) != NC_NOERR;
 }
 
 FileOrigin classify_file(int file_id) {
