@@ -1,14 +1,17 @@
 """Runs that wait for a second machine before they fail on a fleet's only one."""
 
+import contextlib
+import os
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from support.compute_nodes import start_compute_nodes
+from support.compute_nodes import ComputeNode, start_compute_nodes
 from support.harness import Cluster, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.run_records import restart_with_keys
-from support.scenarios import HEARTBEAT_OPTIONS, TINY_JOB, has_exited
+from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, TINY_JOB, has_exited
 
 PLUGIN_JOB = SLAB_JOB | {"model": {"source": "slab.so"}}
 
@@ -55,3 +58,37 @@ def test_crashing_runs_block_no_run_of_their_model(
     start_compute_nodes(cluster, 1)
     for run_id in crashing_ids:
         cluster.wait_for_state(run_id, "failed")
+
+
+def kill_workers(node: ComputeNode) -> None:
+    """As the kernel does while another program uses the machine's memory."""
+    for task in Path(f"/proc/{node.process.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for pid in (task / "children").read_text().split():
+                os.kill(int(pid), signal.SIGKILL)
+
+
+def test_run_that_has_recovered_from_worker_deaths_regains_its_priority(cluster: Cluster) -> None:
+    restart_with_keys(cluster, max_started_runs=1)
+    (node,) = start_compute_nodes(cluster, 1, slot_count=2)
+    cost = {"mode": "sleep", "step_cost_us": 50_000}
+    run_id = cluster.submit_by_http(
+        SLEEPING_JOB | {"slices": 400, "priority": "urgent", "cost": cost}
+    )
+    low_job = SLEEPING_JOB | {"priority": "low"}
+    low_id = cluster.submit_by_http(low_job)
+
+    def kill_until_requeued() -> bool:
+        kill_workers(node)
+        return cluster.get_status(low_id)["state"] == "running"
+
+    def wait_for_further_slices() -> None:
+        cluster.wait_for_slices(run_id, cluster.get_status(run_id)["accepted_count"] + 3)
+
+    wait_until(kill_until_requeued)
+    cluster.run("cancel", low_id)
+    wait_for_further_slices()
+    cluster.run("hold", run_id)
+    cluster.wait_for_state(cluster.submit_by_http(low_job), "running")
+    cluster.run("release", run_id)
+    wait_for_further_slices()

@@ -43,11 +43,12 @@ def test_iterating_run_that_fits_no_cache_does_not_stop_another(
     wait_until(lambda: "more disk space" in cluster.get_status(iterating_id).get("stall_cause", ""))
 
 
-def start_node_with_small_cache(cluster: Cluster, directory: Path) -> None:
-    """The cache has space for 10 states of SMALL_CACHE_JOB, besides 64 MiB for its metadata."""
+def start_node_with_small_cache(cluster: Cluster, directory: Path, size_mib: int = 20) -> None:
+    """By default the cache has space for 10 states of SMALL_CACHE_JOB,
+    besides 64 MiB for its metadata."""
     mount_point = faults.mount_tmpfs(cluster, directory, "size=400m")
     with (mount_point / "filler").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, (400 - 64 - 20) * faults.MIB)
+        os.posix_fallocate(file.fileno(), 0, (400 - 64 - size_mib) * faults.MIB)
     cluster.start_compute_node(
         "compute", data_directory=str(mount_point / "data"), disk_share=1, solve_slots=2
     )
@@ -68,6 +69,18 @@ def test_urgent_run_does_not_wait_for_the_claims_of_lower_priorities(
     cluster.wait_for_state(
         cluster.submit_by_http(job | {"priority": "urgent"}, "urgent"), "complete"
     )
+
+
+def test_claim_of_a_tiny_run_does_not_stop_a_run_that_fits(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """The cache has space for 4.75 states of the large run."""
+    cluster = start_cluster(3, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+    start_node_with_small_cache(cluster, tmp_path / "cache", size_mib=38)
+    cluster.submit_by_http(SLEEPING_JOB | {"slices": 1}, "tiny")
+    time.sleep(2)
+    job = TINY_JOB | {"steps": 2, "slices": 2, "model": {"grid": [128, 128, 64]}}
+    cluster.wait_for_state(cluster.submit_by_http(job, "large"), "complete")
 
 
 def test_chain_of_more_runs_than_a_cache_has_states_completes(

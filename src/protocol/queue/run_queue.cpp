@@ -24,6 +24,8 @@ constexpr Intervals kUpdateDelayPerRun{2e-5};
 constexpr Intervals kMinUpdateDelay{0.01};
 // With this many runs that await a lost part, no further run on their data sets starts.
 constexpr int kMaxStalledCountPerDataSet = 32;
+// Each decline stands for two worker deaths. Fewer may well be transient.
+constexpr uint32_t kMinRequeueDeclineCount = 4;
 constexpr StartPool kBlockedPool{.id = 0, .limit = 0};
 constexpr StartPool kWholeCluster{.id = 1, .limit = std::numeric_limits<int>::max() / 2};
 
@@ -47,6 +49,19 @@ Intervals get_update_delay(const Catalog& catalog) {
           kUpdateDelayPerRun.count * static_cast<double>(catalog.get_active_run_ids().size())};
 }
 
+// Whether the run's workers have died, but those slices have since been accepted.
+bool has_recovered(const Membership& membership, const std::string& run_id) {
+  bool has_former_failure = false;
+  for (const pb::Member* member : membership.get_nodes()) {
+    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      if (decline.run_id() != run_id || !decline.has_worker_died()) continue;
+      if (decline.has_sole_failure_at_ms()) return false;
+      has_former_failure = true;
+    }
+  }
+  return has_former_failure;
+}
+
 // Whether the workers have died on every node that can solve the run, when it was last started.
 bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary) {
   pb::Problem problem;
@@ -54,10 +69,12 @@ bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& s
       !problem.ParseFromString(summary.index_entry().requirements())) {
     return false;
   }
-  return std::ranges::none_of(membership.get_nodes(), [&](const pb::Member* member) {
+  const auto is_untried = [&](const pb::Member* member) {
     return membership.is_eligible(member->name()) && has_resources(*member, problem) &&
            std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
-  });
+  };
+  return std::ranges::none_of(membership.get_nodes(), is_untried) &&
+         !has_recovered(membership, summary.run_id());
 }
 
 // Returns the nodes' disk IDs if the run is stalled until `member`'s kSoleFailureTimeout ends or
@@ -65,7 +82,10 @@ bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& s
 DiskIds list_new_failed_disks(const NodeContext& context, const pb::Member& member,
                               const pb::DeclinedSlice& decline) {
   const Membership& membership = context.membership;
-  if (!decline.has_sole_failure_at_ms() || !membership.is_alive(member)) return {};
+  if (!decline.has_sole_failure_at_ms() || decline.decline_count() < kMinRequeueDeclineCount ||
+      !membership.is_alive(member)) {
+    return {};
+  }
   const pb::RunSummary* summary = context.catalog.find(decline.run_id());
   pb::Problem problem;
   if (!summary || !is_active(*summary) || context.catalog.is_held(decline.run_id()) ||

@@ -374,9 +374,10 @@ bool Slice::must_wait_for_space() const {
     // The frontier of an iterating run may need the whole disk for its checkpoint.
     return run_->has_lacked_space() || spare_bytes < kAmpleStateCount * size_bytes;
   }
-  // With less space after its solve, this node would leave the runs of the other claims.
+  // The margin keeps this node from leaving the runs of the other claims after this solve.
+  const int64_t solve_bytes = kSolveStateCount * size_bytes;
   if (claimed_bytes > 0 && !has_frontier_claim_)
-    return spare_bytes < kRequiredStateCount * size_bytes;
+    return spare_bytes < solve_bytes + std::min(claimed_bytes, solve_bytes);
   // The frontier waits for nothing but this node's exclusion from the run.
   return free_bytes < kSolveStateCount * run_->get_problem().state_size_bytes();
 }
@@ -490,6 +491,7 @@ bool Slice::save() {
     return false;
   }
   if (!accepted_slice_) {
+    supervisor_.record_acceptance();
     accepted_slice_ = make_saved_slice(run_->get_problem(), computation_->get_output(),
                                        run_->get_placed_node_count());
   }

@@ -55,6 +55,13 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   if (context_.catalog.has_ended(run_.get_id())) context_.health.decline_slice(std::move(decline));
 }
 
+void SliceSupervisor::record_acceptance() {
+  pb::DeclinedSlice decline = get_own_decline();
+  if (!decline.has_sole_failure_at_ms()) return;
+  decline.clear_sole_failure_at_ms();
+  context_.health.decline_slice(std::move(decline));
+}
+
 std::optional<pb::Failure> SliceSupervisor::get_failure() const {
   if (context_.runtime.has_elapsed(failed_at_, kFailureLifetime)) return std::nullopt;
   return failure_;

@@ -15,6 +15,8 @@ class SliceSupervisor {
       : context_(context), run_(run), slice_index_(slice_index) {}
 
   void handle_repeated_failure(const TaskOutcome& outcome);
+  // Withdraws the slice's sole_failure_at_ms, since the failures were transient.
+  void record_acceptance();
   // Set for a while after workers have died on several nodes. It expires because it cannot end a
   // run that has ended already, whose replay must still succeed.
   std::optional<pb::Failure> get_failure() const;

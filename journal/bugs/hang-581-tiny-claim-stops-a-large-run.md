@@ -1,0 +1,11 @@
+# A tiny run's claim stalls a run that fits its node
+
+**Found by** an independent test of recorded histories, run by a model.
+
+**Symptom.** A run stalled after its first slice on a cache of 4.75 states, beside a run with states of 2 KiB.
+
+**Cause.** Since the fix of hang-406, any other claim raised a frontier's need from two to four of its own states.
+
+**Fix.** The margin beyond two states is at most the size of the other claims.
+
+**Test.** `test_claim_of_a_tiny_run_does_not_stop_a_run_that_fits`.
