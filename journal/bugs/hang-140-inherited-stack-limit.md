@@ -6,10 +6,12 @@
 
 **Cause.** Nothing set the limit of a model's process.
 
-**Fix.** Every model starts with its stack at the hard limit, which is usually unlimited. Since that makes 2 MiB the default of threads, `OMP_STACKSIZE` and the threads of a plug-in default to 8 MiB.
+**Fix.** Every model starts with a stack limit of at least 256 MiB, unless the hard limit is lower, or its address space or data are limited.
 
-**Rejected.** A large finite limit: each thread would reserve it, which fails on small nodes and under strict overcommit.
+**Rejected.** An unlimited stack: see promise-561. One fixed limit: it would break the models for which the daemons were given a larger one.
 
-**Cost.** Another thread of a command or a Python model, without a size of its own, has 2 MiB instead of 8. Endless recursion takes the node's memory before it fails. A hard limit still applies.
+**Cost.** Each thread reserves 256 MiB of addresses, which count under strict overcommit.
+
+**Still open.** A larger limit is inherited, so a model that needs more can still pass on the client alone.
 
 **Test.** The first two tests in `tests/models/test_launch_limits.py`.

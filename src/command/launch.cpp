@@ -48,9 +48,9 @@ Result<std::unique_ptr<Launch>> Launch::create(const ModelImage& image, const pb
   RETURN_IF_ERROR(directory);
   launch->scratch_directory_ = *directory;
   launch->log_files_ = {{"standard output", *directory / "output"}};
-  Result<StagedFiles> staged_files = create_work_directory(
-      launch->get_work_directory(), image, launch->plan_, launch->variables_, start_state,
-      *state_names, overrides.is_omitted, launch->carries_files_);
+  Result<StagedFiles> staged_files =
+      create_work_directory(launch->get_work_directory(), image, launch->plan_, launch->variables_,
+                            start_state, *state_names, overrides, launch->carries_files_);
   RETURN_IF_ERROR(staged_files);
   launch->staged_files_ = *std::move(staged_files);
   return launch;

@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <thread>
+#include <utility>
 
 #include "command/archive.h"
 #include "command/carried_file_list.h"
@@ -211,7 +212,7 @@ class ModelFileStager {
 // The arguments are those of create_work_directory.
 Result<StagedFiles> stage_state(const fs::path& directory, const BlobFile& start_state,
                                 const StateNames& state_names,
-                                const restart::NamePredicate& is_omitted, bool orders_times) {
+                                const restart::StateOverrides& overrides, bool orders_times) {
   std::map<std::string, std::string> read_names;
   bool has_list = false;
   RETURN_IF_ERROR(
@@ -229,11 +230,17 @@ Result<StagedFiles> stage_state(const fs::path& directory, const BlobFile& start
   fs::remove(list_path);
   int newest_rank = orders_times ? 1 : 0;
   for (const auto& [name, rank] : *ranks) newest_rank = std::max(newest_rank, rank + 1);
+  const auto is_newest = [&](const auto& entry) { return !ranks->contains(entry.first); };
+  if (overrides.time_direction < 0)
+    newest_rank += static_cast<int>(std::ranges::count_if(read_names, is_newest));
   StagedFiles files;
   for (const auto& [name, read_name] : read_names) {
-    if (is_omitted && is_omitted(name) && fs::remove(directory / read_name)) continue;
+    if (overrides.is_omitted && overrides.is_omitted(name) && fs::remove(directory / read_name))
+      continue;
     const auto entry = ranks->find(name);
-    const int rank = entry == ranks->end() ? newest_rank : entry->second;
+    const int rank = entry == ranks->end()
+                         ? std::exchange(newest_rank, newest_rank + overrides.time_direction)
+                         : entry->second;
     RETURN_IF_ERROR(
         mark_as_staged(directory / read_name, {kStagedFileTimeS + kTimeStepS * rank, 0}));
     files.state_names.push_back(read_name);
@@ -247,10 +254,10 @@ Result<StagedFiles> stage_state(const fs::path& directory, const BlobFile& start
 Result<StagedFiles> create_work_directory(
     const fs::path& directory, const ModelImage& image, const LaunchPlan& plan,
     const TemplateVariables& variables, const BlobFile* start_state, const StateNames& state_names,
-    const restart::NamePredicate& is_omitted, bool orders_times) try {
+    const restart::StateOverrides& overrides, bool orders_times) try {
   Result<StagedFiles> state_files =
       start_state != nullptr
-          ? stage_state(directory, *start_state, state_names, is_omitted, orders_times)
+          ? stage_state(directory, *start_state, state_names, overrides, orders_times)
           : StagedFiles();
   RETURN_IF_ERROR(state_files);
   StagedFiles files = *std::move(state_files);

@@ -38,12 +38,12 @@ enum class FileChange {
 // Creates `directory` with the files of `start_state`, the rendered *.template files, and the other
 // files of the model, in that order of precedence. Those that a pattern of `plan` matches are
 // copies, and the rest are links to read-only files. The model's own links resolve in `directory`.
-// Without `start_state`, there are no such files. `is_omitted` is that of restart::StateOverrides.
+// Without `start_state`, there are no such files.
 // With `orders_times`, the state's files are newer than the model's, and in their own order.
 Result<StagedFiles> create_work_directory(
     const std::filesystem::path& directory, const ModelImage& image, const LaunchPlan& plan,
     const TemplateVariables& variables, const BlobFile* start_state, const StateNames& state_names,
-    const restart::NamePredicate& is_omitted, bool orders_times);
+    const restart::StateOverrides& overrides, bool orders_times);
 
 // Returns an entry for the relative path of each regular file. Follows no link. Requires that every
 // process of the launch has ended.

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -24,6 +25,11 @@ std::vector<char*> list_pointers(const std::vector<std::string>& texts) {
   for (const std::string& text : texts) pointers.push_back(const_cast<char*>(text.c_str()));
   pointers.push_back(nullptr);
   return pointers;
+}
+
+bool is_unlimited(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
 }
 
 // Returns 0 or an error number.
@@ -49,8 +55,13 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
   const std::scoped_lock lock(limit_mutex);
   rlimit stack_limit{};
   getrlimit(RLIMIT_STACK, &stack_limit);
-  const rlimit model_limit{stack_limit.rlim_max, stack_limit.rlim_max};
-  if (command.runs_model) setrlimit(RLIMIT_STACK, &model_limit);
+  // Each thread reserves that much too, and would get only 2 MiB under an unlimited stack.
+  constexpr rlim_t kMinModelStackSizeBytes = rlim_t{256} << 20;
+  const rlimit model_limit{
+      std::clamp(kMinModelStackSizeBytes, stack_limit.rlim_cur, stack_limit.rlim_max),
+      stack_limit.rlim_max};
+  if (command.runs_model && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_DATA))
+    setrlimit(RLIMIT_STACK, &model_limit);
   const int error_number = posix_spawn(&process_id, command.arguments[0].c_str(), &actions,
                                        &attributes, list_pointers(command.arguments).data(),
                                        list_pointers(command.environment).data());

@@ -90,7 +90,6 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
       {"PATH", "/usr/local/bin:/usr/bin:/bin"},
       // The bits of a reduction depend on the threads, so only the job may choose them.
       {"OMP_NUM_THREADS", "1"},
-      {"OMP_STACKSIZE", "8M"},  // The default is 2 MiB under an unlimited stack.
       // The iteration order of a set of strings, and so the bits of a sum over it, depend on it.
       {"PYTHONHASHSEED", "0"},
       {"PYTHONDONTWRITEBYTECODE", "1"},

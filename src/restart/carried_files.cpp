@@ -94,6 +94,42 @@ struct RepeatedLaunch {
   const LaunchFiles* previous = nullptr;  // As LaunchRequest::previous.
 };
 
+// The files of one launch get one time, since their order is not repeatable. A model that leaves
+// files unwritten may choose among them by their times, so each set of masks is tested once.
+Result<void> check_time_order(const RepeatedLaunch& launch, pb::CarriedFileEvidence& evidence) {
+  std::multiset<std::string> masks;
+  for (const auto& [name, is_carried] : launch.files.start_files) {
+    if (!is_carried) masks.insert(mask_numbers(name));
+  }
+  if (has_carried_files(launch.files.state) || masks.size() < launch.files.start_files.size())
+    evidence.set_has_carried_files(true);
+  std::string listing;
+  for (const std::string& mask : masks) listing += mask + "//";
+  const uint64_t key = compute_evidence_key(listing);
+  if (masks.size() < 2 || !evidence.has_carried_files() ||
+      std::ranges::count(evidence.ordered_listing_keys(), key) > 0) {
+    return {};
+  }
+  evidence.add_ordered_listing_keys(key);
+  for (const int direction : {1, -1}) {
+    const Result<LaunchFiles> others =
+        launch.context.run_launch(launch.start_step, launch.end_step, nullptr, "",
+                                  {.is_probe = true, .time_direction = direction});
+    if (!others && is_model_error(others.error())) continue;
+    RETURN_IF_ERROR(others);
+    const Result<bool> is_equal = has_equal_written_files(launch.context, launch.files, *others);
+    remove_files(*others);
+    RETURN_IF_ERROR(is_equal);
+    if (*is_equal) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "restarting changes the model's state: the launch from step {} depends on "
+                      "the modification times of restart files that one launch has written, which "
+                      "a state does not keep. Let the command remove all but the last of them",
+                      launch.start_step);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool has_carried_files(std::span<const LaunchFile> state) {
@@ -111,6 +147,8 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
                                  int64_t end_step, const LaunchFiles& files,
                                  pb::CarriedFileEvidence& evidence) {
   const auto [carried_keys, written_keys] = select_all_start_files(files);
+  const RepeatedLaunch launch{context, start_step, end_step, files};
+  RETURN_IF_ERROR(check_time_order(launch, evidence));
   std::string listing;
   for (const auto& [name, is_carried] : files.start_files)
     listing += fmt::format("{}/{}/", is_carried, name);
@@ -118,7 +156,6 @@ Result<bool> find_required_files(const SplitCheckContext& context, int64_t start
   // A model's choice among its restart files changes only with these names.
   if (listing_key == evidence.listing_key()) return false;
   evidence.set_listing_key(listing_key);
-  const RepeatedLaunch launch{context, start_step, end_step, files};
   std::set<uint64_t> untested_keys = carried_keys;
   for (const uint64_t key : evidence.required_mask_keys()) untested_keys.erase(key);
   const Result<std::set<uint64_t>> required_keys = launch.list_required_masks(untested_keys);
@@ -150,12 +187,21 @@ Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_
   RETURN_IF_ERROR(is_dependent);
   if (!*is_dependent) return std::string();
   for (const uint64_t written_key : written_keys) {
-    const Result<bool> is_used = launch.differs_without({.written_keys = {written_key}}, files);
-    RETURN_IF_ERROR(is_used);
-    if (*is_used) continue;
-    // The launch may need other carried files than those that it mistakes.
-    std::set<std::set<uint64_t>> candidates{carried_keys};
-    for (const uint64_t key : carried_keys) candidates.insert(std::set{key});
+    const Result<LaunchFiles> others = launch.run_without({.written_keys = {written_key}});
+    if (!others && !is_model_error(others.error())) return others.error();
+    std::set<std::set<uint64_t>> candidates;
+    if (others) {
+      const Result<bool> is_ignored = has_equal_written_files(context, files, *others);
+      remove_files(*others);
+      RETURN_IF_ERROR(is_ignored);
+      if (!*is_ignored) continue;
+      // The launch may need other carried files than those that it mistakes.
+      candidates.insert(carried_keys);
+      for (const uint64_t key : carried_keys) candidates.insert(std::set{key});
+    } else if (carried_keys.contains(written_key)) {
+      // A failure shows only that the file must exist, not that the model reads it.
+      candidates.insert(std::set{written_key});
+    }
     for (const std::set<uint64_t>& keys : candidates) {
       const Result<bool> is_displaced = launch.uses_written_files({keys, {written_key}});
       RETURN_IF_ERROR(is_displaced);
@@ -171,6 +217,8 @@ Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_
 
 Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files) {
   const std::vector<int64_t>& steps = context.options.boundary_steps;
+  pb::CarriedFileEvidence evidence;
+  RETURN_IF_ERROR(check_time_order({context, steps[0], steps[1], files}, evidence));
   const Result<std::string> name = find_displaced_file(context, steps[0], steps[1], nullptr, files);
   RETURN_IF_ERROR(name);
   if (name->empty()) return {};

@@ -69,6 +69,8 @@ struct StateOverrides {
   // The model may be unable to run it. If it takes far longer than the slice, it fails early.
   bool is_probe = false;
   bool drops_hdf5_objects = false;  // As in LaunchFile.
+  // With 1 or -1, the times of the newest start files rise or fall with their names.
+  int time_direction = 0;
 };
 
 struct LaunchRequest {

@@ -1,5 +1,7 @@
 """The disk space of command runs, which no admission can know."""
 
+import contextlib
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -64,3 +66,32 @@ def test_command_run_does_not_keep_the_run_queued_for_which_it_waits(
     job = {"steps": 16, "slices": 16, "model": {"grid": [128, 128, 8]}}
     cluster.wait_for_state(cluster.submit_by_http(TINY_JOB | job), "complete")
     assert cluster.get_status(run_id)["state"] == "running"
+
+
+def test_urgent_run_uses_an_idle_slot_after_tmpdir_was_briefly_full(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    def submit_script(name: str, script: str, priority: str) -> str:
+        job_path = write_job(tmp_path / name, f"{script}; echo $2 > restart.txt", {}, 1, 1)
+        job_path.write_text(f'priority = "{priority}"\n{job_path.read_text()}')
+        return cluster.submit(job_path)
+
+    cluster = start_cluster(2, "--solve-slots", 0, *HEARTBEAT_OPTIONS)
+    for name in ("first", "second"):
+        submit_script(name, f": > {name}.started; sleep 600", "low")
+    mount_point = Path(faults.mount_tmpfs(cluster, tmp_path / "temporary", "size=32m"))
+    cluster.environment["TMPDIR"] = mount_point
+    start_compute_nodes(cluster, 1, slot_count=4)
+    wait_until(lambda: len(list(mount_point.rglob("*.started"))) == 2)
+    paths = list(mount_point.rglob("*.started"))
+    with (mount_point / "filler").open("wb", buffering=0) as file:
+        with contextlib.suppress(OSError):
+            for _ in range(64):
+                file.write(bytes(1 << 20))
+        deadline = time.monotonic() + 5
+        while all(path.exists() for path in paths) and time.monotonic() < deadline:
+            time.sleep(0.001)
+        time.sleep(0.01)
+    (mount_point / "filler").unlink()
+    time.sleep(1)
+    cluster.wait_for_state(submit_script("urgent", ":", "urgent"), "complete")

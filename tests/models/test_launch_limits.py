@@ -2,7 +2,6 @@
 
 import os
 import resource
-import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -28,16 +27,18 @@ def make_limit_setter(limit_id: int, soft_limit: int) -> Callable[[], None]:
     return lambda: resource.setrlimit(limit_id, (soft_limit, hard_limit))
 
 
-def test_command_does_not_inherit_the_soft_stack_limit(client: Client, tmp_path: Path) -> None:
-    job_path = write_job(tmp_path, "ulimit -s > restart.txt", {}, steps=2, slices=1)
+@requires_large_stack
+def test_command_does_not_inherit_a_small_stack_limit(client: Client, tmp_path: Path) -> None:
+    job_path = write_job(
+        tmp_path, "echo $(ulimit -s)$OMP_STACKSIZE > restart.txt", {}, steps=2, slices=1
+    )
     set_limit = make_limit_setter(resource.RLIMIT_STACK, 4 * MIB)
     client.run("serial", job_path, "--raw", tmp_path / "result", preexec_fn=set_limit)
-    hard_limit = subprocess.check_output(["sh", "-c", "ulimit -H -s"], text=True)
-    assert (tmp_path / "result/slice_00000/state/restart.txt").read_text() == hard_limit
+    assert (tmp_path / "result/slice_00000/state/restart.txt").read_text() == "262144\n"
 
 
 @requires_large_stack
-def test_plugin_has_a_large_stack_and_threads_of_the_usual_size(
+def test_plugin_has_a_large_stack_in_each_thread(
     model_environment: dict[str, str],
     model_directory: Path,
     make_job: Callable[..., Path],
@@ -49,7 +50,7 @@ def test_plugin_has_a_large_stack_and_threads_of_the_usual_size(
     int pthread_getattr_default_np(void*), pthread_attr_getstacksize(void*, long*);
     pthread_getattr_default_np(attributes);
     pthread_attr_getstacksize(attributes, &size_bytes);
-    if (size_bytes != 8 << 20) return 1;"""
+    if (size_bytes != 256 << 20) return 1;"""
     compile_slab_plugin(model_directory, fine_body)
     arguments = ["serial", make_job(**SLAB_JOB), "--raw", tmp_path / "result"]
     set_limit = make_limit_setter(resource.RLIMIT_STACK, 4 * MIB)

@@ -163,7 +163,7 @@ done; echo $total > restart_$2"""
     ("script", "pattern", "repeated_slice_count"),
     [
         ("echo $2 > restart_$2", "restart_{{end_step}}", 0),
-        ("echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid", "restart_*", 1),
+        ("echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid", "restart_*", 3),
         ("echo $2 > restart_$2", "restart_*", 4),
     ],
 )

@@ -15,7 +15,6 @@
 #include <fcntl.h>
 #include <linux/keyctl.h>
 #include <poll.h>
-#include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -60,22 +59,10 @@ void name_scratch_directory() {
   for (const char* name : {"TMPDIR", "HOME"}) setenv(name, path.c_str(), /*replace=*/0);
 }
 
-// The default is 2 MiB under an unlimited stack.
-void set_thread_stack_size() {
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, size_t{8} << 20);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
-}
-
 int run_model(char** arguments) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "parareal-model");
-  if (std::strcmp(arguments[1], "library") == 0) {
-    set_thread_stack_size();
-    return serve_library(arguments[2]);
-  }
+  if (std::strcmp(arguments[1], "library") == 0) return serve_library(arguments[2]);
   const bool is_command = std::strcmp(arguments[1], "command") == 0;
   char** program_arguments = arguments + (is_command ? 3 : 2);
   if (is_command) {

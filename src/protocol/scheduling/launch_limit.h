@@ -19,8 +19,10 @@ class LaunchLimit {
   void record_start(int started_count) { is_alone_ = started_count == 1; }
 
   // `started_count` includes the task that has failed through a fault of this node.
-  void record_failure(const Runtime& runtime, int started_count) {
+  void record_failure(const Runtime& runtime, int started_count, Duration active_time) {
     success_count_ = 0;
+    changed_at_ = runtime.get_time();
+    hold_time_ = std::max(hold_time_, 2 * active_time);
     if (is_alone_ && started_count == 1) {
       // Something else has filled the directory, and the limit would only delay the recovery.
       limit_ = kUnlimited;
@@ -34,13 +36,28 @@ class LaunchLimit {
 
   void record_success(int slot_count) {
     if (limit_ == kUnlimited || ++success_count_ < required_success_count_) return;
+    raise_limit(slot_count);
+  }
+
+  // A launch that then fails has run for longer, so the delay grows until one can end within it.
+  void handle_tick(const Runtime& runtime, int slot_count) {
+    if (limit_ == kUnlimited || !runtime.has_elapsed(changed_at_, kMinHoldTime) ||
+        runtime.get_time() - changed_at_ < required_success_count_ * hold_time_) {
+      return;
+    }
+    changed_at_ = runtime.get_time();
+    raise_limit(slot_count);
+  }
+
+ private:
+  void raise_limit(int slot_count) {
     success_count_ = 0;
     has_raised_limit_ = true;
     limit_ *= 2;
     if (limit_ > 2 * slot_count) *this = {};
   }
 
- private:
+  static constexpr Intervals kMinHoldTime{30};
   static constexpr int kUnlimited = std::numeric_limits<int>::max();
   static constexpr int kMaxRequiredSuccessCount = 64;
   static constexpr Intervals kLoneFailureLifetime{60};
@@ -51,6 +68,8 @@ class LaunchLimit {
   bool has_raised_limit_ = false;   // Since it was last lowered.
   bool is_alone_ = false;           // No other task ran when the latest one started.
   Instant failed_alone_at_ = kDistantPast;
+  Instant changed_at_ = kDistantPast;
+  Duration hold_time_{};
 };
 
 }  // namespace parareal

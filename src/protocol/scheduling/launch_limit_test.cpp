@@ -16,7 +16,7 @@ class LaunchLimitTest : public testing::Test {
     for (int index = 1; index <= count; ++index) limit_.record_start(index);
     for (int index = count; index > 0; --index) {
       count <= fitting_count ? limit_.record_success(kSlotCount)
-                             : limit_.record_failure(runtime_, index);
+                             : limit_.record_failure(runtime_, index, Duration(0));
     }
     return count <= fitting_count ? count : 0;
   }

@@ -373,7 +373,8 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
                                    task->second.get_active_time(context_.runtime.get_time()));
   }
   if (failure == TaskFailure::kLocal && launches_command(task->second))
-    launch_limit_.record_failure(context_.runtime, count_started_launches());
+    launch_limit_.record_failure(context_.runtime, count_started_launches(),
+                                 task->second.get_active_time(context_.runtime.get_time()));
   task->second.state = State::kQueued;
   finish(task_id, {.result = {}, .thief_name = {}, .failure = failure, .message = message});
 }
@@ -403,6 +404,7 @@ void Scheduler::handle_tick(Duration pause) {
   }
   for (const TaskId task_id : ended_probe_ids) cancel(task_id);
   local_failures_.erase_ended_runs(context_.catalog);
+  launch_limit_.handle_tick(context_.runtime, context_.runtime.get_config().solve_slot_count);
   stopping_memory_bytes_.erase(stopping_memory_bytes_.begin(),
                                stopping_memory_bytes_.upper_bound(now));
   maintain_unclaimed_solves();
@@ -482,11 +484,23 @@ int Scheduler::count_started_launches() const {
 void Scheduler::apply_launch_limit(std::vector<TaskSnapshot>& snapshot) const {
   if (std::cmp_less(tasks_.size(), launch_limit_.get_limit())) return;
   int free_count = launch_limit_.get_limit() - count_started_launches();
+  const auto get_rank = [](const ScheduledTask& task) {
+    return get_priority_rank(task.run->get_precedence().priority);
+  };
+  // The best task may exceed the limit if it has a higher priority than all started ones.
+  int best_rank = std::numeric_limits<int>::max();
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.has_started() && launches_command(task))
+      best_rank = std::min(best_rank, get_rank(task));
+  }
   std::ranges::stable_sort(snapshot, std::less(), &TaskSnapshot::key);
   for (const TaskSnapshot& entry : std::exchange(snapshot, {})) {
     const ScheduledTask& task = tasks_.at(entry.task_id);
-    if (task.has_started() || !launches_command(task) || free_count-- > 0)
-      snapshot.push_back(entry);
+    if (!task.has_started() && launches_command(task)) {
+      if (free_count-- <= 0 && get_rank(task) >= best_rank) continue;
+      best_rank = std::min(best_rank, get_rank(task));
+    }
+    snapshot.push_back(entry);
   }
 }
 
