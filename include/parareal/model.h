@@ -311,7 +311,7 @@ typedef struct PararealModel {
                           double* work);
 
   /* Optional; NULL means that `version` covers the coarse solvers too. Change it whenever their
-   * output bits, work or order change. That fails unfinished runs, and affects no saved result. */
+   * output bits, work or order change. A run keeps the bundle with which it was submitted. */
   const char* coarse_version;
 
   /* Optional. Predicts, quickly and deterministically, the `*work` that `advance_coarse` would
