@@ -89,11 +89,9 @@ Precedence Run::get_precedence() const {
                  : parareal::get_precedence(definition_->job());
 }
 
-const std::string& Run::get_owner_name(int slice_index) {
-  return get_slice_nodes(slice_index).owner_name;
-}
+std::string Run::get_owner_name(int slice_index) { return get_slice_nodes(slice_index).owner_name; }
 
-const std::string& Run::get_placed_name(int slice_index) {
+std::string Run::get_placed_name(int slice_index) {
   return get_slice_nodes(slice_index).placed_name;
 }
 

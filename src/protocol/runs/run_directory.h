@@ -44,8 +44,8 @@ class Run {
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
   // The current one, which may differ from the job's.
   Precedence get_precedence() const;
-  const std::string& get_owner_name(int slice_index);
-  const std::string& get_placed_name(int slice_index);
+  std::string get_owner_name(int slice_index);
+  std::string get_placed_name(int slice_index);
   int get_placed_node_count() const { return definition_->placement_size(); }
   // Whether the slice's owner stands in for its placed node.
   bool is_substitute(int slice_index) {

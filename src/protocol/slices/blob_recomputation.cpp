@@ -39,7 +39,7 @@ bool BlobRecomputation::advance(const pb::CopyRequest& request, bool is_repair) 
   is_replaying_ |= (solvers_by_name_.empty() && full_names_.empty()) || count_refusals() > 0;
   // Without a solver, every candidate lacks the space for a solve, and a replay needs more.
   if (!is_replaying_) return is_searching || !solvers_by_name_.empty();
-  const std::string& owner_name = run_->get_owner_name(slice_index);
+  const std::string owner_name = run_->get_owner_name(slice_index);
   if (owner_name.empty()) return is_searching || count_refusals() < solvers_by_name_.size();
   exchange_.fetch_from_slice(request.digest(), run_->get_id(), slice_index, owner_name,
                              /*is_replay=*/true, is_repair, advance_call_);

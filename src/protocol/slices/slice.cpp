@@ -162,7 +162,7 @@ void Slice::advance() {
     return;
   }
   if (is_progress_unknown()) return run_->confirm_progress(advance_call_);
-  const std::string& owner_name = run_->get_owner_name(slice_index_);
+  const std::string owner_name = run_->get_owner_name(slice_index_);
   const bool is_owner = owner_name == context_.runtime.get_name();
   // A former owner does not follow the run's progress closely.
   if (!std::exchange(was_owner_, is_owner) && is_owner && has_been_owner_) {
@@ -298,7 +298,7 @@ bool Slice::is_progress_unknown() const {
 }
 
 bool Slice::should_await_placed_node() const {
-  const std::string& name = run_->get_placed_name(slice_index_);
+  const std::string name = run_->get_placed_name(slice_index_);
   // A node that has just returned is alive, but is bypassed as late until the next tick.
   return context_.membership.is_expected_to_return(name) ||
          (context_.membership.has_just_restarted() && run_->should_bypass(name));

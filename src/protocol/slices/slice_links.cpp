@@ -16,12 +16,12 @@ constexpr Intervals kSlowPullPeriod{4};
 }  // namespace
 
 bool LinkPeer::follow_owner(NodeContext& context, Run& run, int slice_index) {
-  const std::string& name = run.get_owner_name(slice_index);
+  const std::string name = run.get_owner_name(slice_index);
   const uint64_t boot_id = context.membership.get_boot_id(name);
   if (name == name_ && boot_id == boot_id_) return false;
   name_ = name;
   boot_id_ = boot_id;
-  const std::string& placed_name = run.get_placed_name(slice_index);
+  const std::string placed_name = run.get_placed_name(slice_index);
   if (run.should_bypass(placed_name)) context.late_nodes.send_notice(name, placed_name);
   return true;
 }
