@@ -9,3 +9,8 @@
 **Fix.** The margin beyond two states is at most the size of the other claims.
 
 **Test.** `test_claim_of_a_tiny_run_does_not_stop_a_run_that_fits`.
+
+## A regression
+
+That margin was one state smaller than before beside a claim of one state, and `SmallCacheTest` stalled with `reduced_chain_1_split`. The margin is now twice the other claims, up to two states, which is
+the former one for states of equal size. The stall was not traced further.

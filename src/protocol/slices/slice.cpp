@@ -377,7 +377,7 @@ bool Slice::must_wait_for_space() const {
   // The margin keeps this node from leaving the runs of the other claims after this solve.
   const int64_t solve_bytes = kSolveStateCount * size_bytes;
   if (claimed_bytes > 0 && !has_frontier_claim_)
-    return spare_bytes < solve_bytes + std::min(claimed_bytes, solve_bytes);
+    return spare_bytes < solve_bytes + std::min(kSolveStateCount * claimed_bytes, solve_bytes);
   // The frontier waits for nothing but this node's exclusion from the run.
   return free_bytes < kSolveStateCount * run_->get_problem().state_size_bytes();
 }
