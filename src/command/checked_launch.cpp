@@ -138,6 +138,7 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
   for (std::vector<LaunchFile>* list : {&files.state, &files.outputs}) {
     for (LaunchFile& file : *list) {
       file.converts_hdf5 = launch.is_first_version();
+      file.uses_library_encoder = launch.uses_library_encoder();
       file.drops_hdf5_objects = request.overrides.drops_hdf5_objects;
     }
   }

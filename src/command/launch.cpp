@@ -21,6 +21,8 @@ Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange st
       model_(problem.model().command()),
       steps_(steps),
       is_first_version_(problem.model().version() == kFirstCommandModelVersion),
+      uses_library_encoder_(is_first_version_ ||
+                            problem.model().version() == kSecondCommandModelVersion),
       carries_files_(carries_files || !is_first_version_),
       variables_(problem, steps),
       state_variables_(TemplateVariables::create_for_state(

@@ -12,9 +12,11 @@
 namespace parareal {
 
 // The model versions of a problem. The states of the first, which release 0.5.0 has stored, lack
-// the files whose content their launch has not produced, and so do its outputs.
+// the files whose content their launch has not produced, and so do its outputs. The first two have
+// NetCDF-4 files that the host's libraries have written.
 inline constexpr const char* kFirstCommandModelVersion = "command";
-inline constexpr const char* kCommandModelVersion = "command-2";
+inline constexpr const char* kSecondCommandModelVersion = "command-2";
+inline constexpr const char* kCommandModelVersion = "command-3";
 
 struct StateFile : ArchiveSource {
   // The launch has not produced its content: it has left a start file, or copied or moved one.
@@ -45,6 +47,7 @@ class Launch {
 
   const StagedFiles& get_staged_files() const { return staged_files_; }
   bool is_first_version() const { return is_first_version_; }
+  bool uses_library_encoder() const { return uses_library_encoder_; }
   StepRange get_steps() const { return steps_; }
   const LaunchPlan& get_plan() const { return plan_; }
   const StateNames& get_end_state_names() const { return end_state_names_; }
@@ -66,6 +69,7 @@ class Launch {
   const pb::CommandModel& model_;
   const StepRange steps_;
   const bool is_first_version_;
+  const bool uses_library_encoder_;
   const bool carries_files_;
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;

@@ -25,6 +25,7 @@ void encode_files(std::span<const LaunchFile> files, EncodedFiles& encoded_files
     encoded.set_is_carried(file.is_carried);
     encoded.set_converts_hdf5(file.converts_hdf5);
     encoded.set_drops_hdf5_objects(file.drops_hdf5_objects);
+    encoded.set_uses_library_encoder(file.uses_library_encoder);
     for (const auto& [name, value] : file.expected_values) {
       pb::InspectedFile::ExpectedValue& entry = *encoded.add_expected_values();
       entry.set_name(name);
@@ -45,7 +46,8 @@ std::vector<LaunchFile> decode_files(const EncodedFiles& encoded_files) {
                    .start_step = encoded.start_step(),
                    .is_carried = encoded.is_carried(),
                    .converts_hdf5 = encoded.converts_hdf5(),
-                   .drops_hdf5_objects = encoded.drops_hdf5_objects()});
+                   .drops_hdf5_objects = encoded.drops_hdf5_objects(),
+                   .uses_library_encoder = encoded.uses_library_encoder()});
     for (const pb::InspectedFile::ExpectedValue& entry : encoded.expected_values())
       file.expected_values.emplace(entry.name(), entry.value());
   }

@@ -52,6 +52,8 @@ struct LaunchFile {
   // As in release 0.5.0, HDF5 that NetCDF has not written gets a canonical copy too, if complete.
   bool converts_hdf5 = false;
   bool drops_hdf5_objects = false;  // Even if the copy is incomplete.
+  // As in earlier model versions, the host's libraries write the canonical copy of NetCDF-4.
+  bool uses_library_encoder = false;
 };
 
 struct LaunchFiles {
