@@ -18,7 +18,14 @@ No real group has that shape, so the refusal is safe but unnecessary. Settling n
 **Wrong guesses.** The broken links play no part. We then took it for [hang-15](hang-15-dead-holders-dropped.md), but a scripted
 restart of the same nodes, without the new disk, accepts submissions.
 
-**Open.** A fix needs bounds for each group size.
+A second cause showed in a domain of one node: its old and its new disk counted as two missing voters of one group.
 
-**Test.** A seed does not survive a change of the protocol, so `FullRestartBeforeANewDiskHasSettledBlocksNoSubmission` scripts
-steps 1 and 2, without any broken link.
+**Fix.** `Quorum` enumerates the domain sizes of the possible rosters, and checks each with its own group size. It counts missing voters by name.
+
+**Why that is safe.** The condition on a group is unchanged; only groups that no roster has are dropped. `compute_margin` needs a lower bound on a roster's domain sizes, and its exact sizes are one.
+Every roster has the stable voters and some of the others, so its sizes are in the enumeration. No roster has two disks of one name.
+
+**Cost.** Up to 16 checks instead of one while a roster is unsettled. Beyond 16 combinations, which takes at least five unsettled nodes, the former bounds apply.
+
+**Tests.** A seed does not survive a change of the protocol, so `UnsettledDiskTest` scripts steps 1 and 2 for a domain of each size.
+`QuorumTest.OldDisksOfOneDomainOutvoteNoGroupOfAnUnsettledRoster` compares the rule with the real group of every roster, for every set of answers.

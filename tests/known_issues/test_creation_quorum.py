@@ -35,11 +35,3 @@ def test_full_restart_with_three_absent_holders_tolerates_domain_loss():
         "RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss",
         FAILURE_MESSAGE,
     )
-
-
-@known_issue("hang-43")
-def test_full_restart_before_a_new_disk_has_settled_blocks_no_submission():
-    run_disabled_simulator_test(
-        "RecordQuorumTest.DISABLED_FullRestartBeforeANewDiskHasSettledBlocksNoSubmission",
-        FAILURE_MESSAGE,
-    )

@@ -57,8 +57,9 @@ class Quorum {
  private:
   enum class Purpose { kCreation, kDenial, kListing };
 
-  // Bounds on the rosters that have a given number of domains without a stable voter.
+  // Bounds on some of the possible rosters.
   struct RosterBounds {
+    int unstable_domain_count;  // Of their domains without a stable voter.
     DomainSizes min_domain_sizes;
     int min_group_size;
     int max_group_size;
@@ -68,12 +69,13 @@ class Quorum {
   // The sets of voters that may have forgotten their votes together, except those of one voter.
   std::vector<std::set<const Voter*>> list_old_disk_sets() const;
   // A lower bound on the size of such a group minus twice the number of its missing voters.
-  int compute_margin(int unstable_domain_count, int group_size,
+  int compute_margin(const RosterBounds& bounds, int group_size,
                      const std::function<bool(const Voter&)>& is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;
-  // Indexed by the number of domains without a stable voter.
+  // Each possible roster is within one of them. The first has only the stable voters as its
+  // minimum.
   std::vector<RosterBounds> bounds_;
 };
 
