@@ -14,5 +14,4 @@
 
 ## A further solve
 
-In 10 of 40 repetitions of that test, slice 1 was solved too, although it was saved and had its copies. That is a form of promise-72; its cause was not traced, and no fix has been tried.
-The test now ignores that one launch, which this bug does not cause. Its exact assertion is the expected failure in `tests/known_issues/test_repeated_solves.py`.
+In 10 of 40 repetitions of that test, the steps of slice 1 were launched too. [promise-72](promise-72-repair-solves-twice.md) has the cause and the fix.

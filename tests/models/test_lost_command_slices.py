@@ -12,8 +12,9 @@ from support.scenarios import HEARTBEAT_OPTIONS
 from support.shell_models import write_job
 
 
-def list_repair_launches(start_cluster: Callable[..., Cluster], tmp_path: Path) -> set[str]:
-    """Returns the step ranges of the launches after the loss of the states of slices 0 and 4."""
+def test_lost_slice_is_recomputed_by_one_launch(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=UNISOLATED_ENVIRONMENT)
     log_path = tmp_path / "launches"
     script = f"echo $2 > restart_$2; echo $1-$2 >> {log_path}"
@@ -26,14 +27,7 @@ def list_repair_launches(start_cluster: Callable[..., Cluster], tmp_path: Path) 
             get_blob_path(cluster, index, digest).unlink()
     cluster.start_nodes()
     wait_until(lambda: all(find_copies(cluster, digest) for digest in digests))
-    return set(log_path.read_text().split())
-
-
-def test_lost_slice_is_recomputed_by_one_launch(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    # known_issues/test_repeated_solves.py requires that slice 1 is not solved again (promise-72).
-    assert list_repair_launches(start_cluster, tmp_path) - {"2-4"} == {"0-2", "8-10"}
+    assert sorted(log_path.read_text().split()) == ["0-2", "8-10"]
 
 
 def test_fetched_slice_with_a_disproved_bound_needs_a_new_chain(

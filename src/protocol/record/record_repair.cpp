@@ -27,6 +27,18 @@ bool are_equal_copies(const Copies& first, const Copies& second) {
   });
 }
 
+// A start state that is its predecessor's output is requested like that output, so that both
+// repairs share one fine solve. A replay of its slice would solve the predecessor a second time.
+pb::CopyRequest make_repair_fields(std::span<const pb::SavedSlice> slices, int slice_index,
+                                   BlobRole role) {
+  if (role == BlobRole::kStartState && slice_index > 0 &&
+      slices[slice_index - 1].certificate().output().digest() ==
+          get_blob(slices[slice_index], role).digest()) {
+    return make_copy_request(slices, slice_index - 1, BlobRole::kOutput);
+  }
+  return make_regeneration_fields(slices, slice_index, role);
+}
+
 }  // namespace
 
 void RecordRepair::advance(const std::function<bool()>& reserve_recomputation) {
@@ -102,8 +114,7 @@ bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
   SliceReplicator& replicator = *repair.replicator;
   const bool is_copy = repair.kind == RepairKind::kCopy;
   if (is_solve_output(role)) replicator.set_start_state_copies(stored_slice.start_state_copies());
-  replicator.set_regeneration_fields(
-      make_regeneration_fields(state_.get_slices(), slice_index, role));
+  replicator.set_regeneration_fields(make_repair_fields(state_.get_slices(), slice_index, role));
   const bool is_complete = replicator.advance_repair(role);
   const bool has_ended = is_complete || classify_repair(context_.membership, replicator.get_slice(),
                                                         role) != repair.kind;

@@ -71,7 +71,7 @@ class SliceReplicator {
   void set_start_state_copies(const Copies& copies) {
     *slice_.mutable_start_state_copies() = copies;
   }
-  // From make_regeneration_fields, for the blob of a repair.
+  // As for apply_regeneration_fields, for the blob of a repair.
   void set_regeneration_fields(pb::CopyRequest fields) { regeneration_fields_ = std::move(fields); }
   // The number of failed requests, which selects the nodes that are asked next.
   size_t get_failure_count(BlobRole role) { return progress_[role].failure_count; }

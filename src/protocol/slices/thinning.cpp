@@ -95,6 +95,7 @@ void apply_regeneration_fields(const pb::CopyRequest& fields, pb::CopyRequest& r
   if (!fields.has_start_state()) return;
   request.clear_start_state_source_names();
   request.MergeFrom(fields);
+  request.set_slice_index(fields.slice_index());
 }
 
 Error make_released_state_error(const pb::RunStatus& run, int slice_index) {
