@@ -12,7 +12,7 @@ nodes that form such a quorum suffice to attempt the list.
 
 **Cost.** Where some possible group has lost its majority, the list fails, instead of showing those runs as `unavailable`.
 
-**Limits.** Above 17 nodes a list still asks only the node's neighbours, as the guarantees say.
+**Limits.** See [above 17 nodes](#above-17-nodes).
 
 **Tests.** `tests/cluster/test_run_lists.py`.
 
@@ -41,6 +41,20 @@ An independent test of this change, run by a model, found two faults in the proo
   answers under the same roster count now, so a list can fail for a moment after a join (`AnswerUnderAnotherRosterProvesNoListComplete`).
 - An abandoned creation counted its retired holders as silent forever, so one more failure blocked all lists. Once the roster has
   settled without them, they count as denials (`AbandonedCreationWithARetiredHolderBlocksNoList`).
+
+## Above 17 nodes
+
+A list asked only the node's neighbours, and so omitted a run that the gossip had not yet brought to them, with no fault at all.
+
+**Fix.** It asks every live storage node. A majority of a run's holders knows of its creation before the acknowledgement, so one answer of those suffices.
+The periodic lists of forecasts and of the runs' metrics still ask only the neighbours.
+
+**Cost.** One call per storage node and list, with at least 1 KiB of hashes, and a wait of up to 1 s for a node that has just fallen silent.
+
+**Still open.** If all those holders are silent, the run is omitted. Any nine silent nodes can be such a majority for some request ID, and the others receive the same
+messages whether the nine are down or cut off with a new run. A proof would therefore refuse every list of a large cluster that has lost nine nodes, so the list answers.
+
+**Test.** `RecordQuorumTest.ListOfALargeClusterHasARunThatNoNeighbourKnows`.
 
 ## Open: lists that cannot
 

@@ -24,6 +24,7 @@ void EndedRunSurvey::update_totals(const Callback<RunTotals>& callback) {
     options.mutable_filter()->add_states(state);
   options.set_max_count(kPageSize);
   options.set_cursor(cursor_);
+  options.set_is_approximate(true);
   send_node_request(backend_, request,
                     [this, previous_key = cursor_key_, callback](Result<pb::ClientResponse> page) {
                       if (!page) return callback(page.error());

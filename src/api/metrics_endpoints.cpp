@@ -162,6 +162,7 @@ Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
   const auto handle_totals = [&service, respond, handle_list](const RunTotals& totals) {
     pb::ClientRequest::ListRuns options;
     options.set_omit_ended_runs(true);
+    options.set_is_approximate(true);
     service.workload.list_runs(
         options, forward_errors<pb::ClientResponse>(respond, std::bind_front(handle_list, totals)));
   };

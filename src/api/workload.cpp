@@ -38,6 +38,7 @@ pb::ClientRequest::ListRuns make_active_run_options() {
   pb::ClientRequest::ListRuns options;
   options.set_omit_ended_runs(true);
   options.set_max_queued_count(kCachedQueuedCount);
+  options.set_is_approximate(true);
   return options;
 }
 

@@ -12,8 +12,13 @@ namespace {
 constexpr size_t kMaxConcurrentQueryCount = 64;
 constexpr Intervals kNeighbourTimeout{1};
 
-bool asks_all_nodes(const NodeContext& context, const pb::ClientRequest::ListRuns& request) {
+// In a larger cluster, nine silent nodes would otherwise make every list fail.
+bool needs_proof(const NodeContext& context, const pb::ClientRequest::ListRuns& request) {
   return request.asks_all_nodes() || context.membership.get_roster().size() <= kMaxFullMeshSize;
+}
+
+bool asks_all_nodes(const NodeContext& context, const pb::ClientRequest::ListRuns& request) {
+  return !request.is_approximate() || needs_proof(context, request);
 }
 
 Quorum make_live_quorum(const NodeContext& context) {
@@ -35,7 +40,7 @@ bool reports_catalog_states(const pb::ClientRequest::ListRuns& request) {
   return request.is_brief() || !request.filter().states().empty() || !request.cursor().empty();
 }
 
-// Merges the neighbours' catalogs, reads the runs that have no index entry, selects the page, and
+// Merges the other nodes' catalogs, reads the runs that have no index entry, selects the page, and
 // collects its statuses, a bounded number at a time.
 // If the list may lack a run, the response's `cluster` names the nodes that did not answer. With a
 // `referenced_node_name`, only the runs of which that node stores something count.
@@ -122,12 +127,12 @@ class Listing : public std::enable_shared_from_this<Listing> {
     const Quorum quorum = add_answers(empty_quorum_);
     // A node that was just cut off or paused still believes that the others are alive.
     is_in_minority_ |= 2 * answers_.size() <= asked_count_ + 1 &&
-                       !(asks_all_nodes(context_, options_) && quorum.is_met());
+                       !(needs_proof(context_, options_) && quorum.is_met());
     // A minority may know of every creation, but not of the later changes.
-    has_current_states_ = !asks_all_nodes(context_, options_) || quorum.is_met() ||
+    has_current_states_ = !needs_proof(context_, options_) || quorum.is_met() ||
                           2 * answers_.size() > context_.membership.get_roster().size();
-    if (asks_all_nodes(context_, options_)) check_completeness(quorum);
-    if ((is_in_minority_ && (!asks_all_nodes(context_, options_) || response_.has_cluster())) ||
+    if (needs_proof(context_, options_)) check_completeness(quorum);
+    if ((is_in_minority_ && (!needs_proof(context_, options_) || response_.has_cluster())) ||
         (!has_current_states_ && reports_catalog_states(options_))) {
       return handler_(make_minority_response(context_, answers_.size()));
     }
@@ -281,7 +286,7 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   const bool is_in_minority =
       2 * live_count <= roster.size() && !make_live_quorum(context_).is_met();
   if (is_in_minority &&
-      !(asks_all_nodes(context_, request) && make_live_quorum(context_).covers_creations())) {
+      !(needs_proof(context_, request) && make_live_quorum(context_).covers_creations())) {
     return handler(make_minority_response(context_, live_count));
   }
   std::vector<std::string> names;

@@ -1,5 +1,5 @@
 // Lists runs. The catalog alone may lack a run that was acknowledged a moment ago, or during a
-// partition, so every list first asks the neighbours what they know.
+// partition, so every list first asks the other nodes what they know.
 #pragma once
 
 #include "protocol/gossip/neighbours.h"

@@ -469,17 +469,20 @@ TEST_F(RecordQuorumTest, DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoS
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
 
-TEST_F(RecordQuorumTest, DISABLED_FullRestartBeforeANewDiskHasSettledBlocksNoSubmission) {
+// The parameter is the node that gets a new disk: one in a domain of 3, 2 and 1 nodes.
+class UnsettledDiskTest : public RecordQuorumTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(UnevenDomains, UnsettledDiskTest, testing::Values(0, 2, 4));
+
+TEST_P(UnsettledDiskTest, FullRestartWithoutItsNodeBlocksNoSubmission) {
   for (const char* domain : {"domain0", "domain0", "domain1"}) {
     cluster_.add_node({.failure_domain = domain});
   }
   form_cluster(4, 4);
   crash_nodes({0, 1, 2, 3, 4});
-  scenario_.get_node(2).get_disk() = {};
-  start_nodes({2});
+  scenario_.get_node(GetParam()).get_disk() = {};
+  start_nodes({GetParam()});
   run_for(20s);
-  crash_nodes({2, 5, 6});
-  start_nodes({0, 1, 3, 4, 5, 6});
+  restart_all_nodes({GetParam()});
   run_for(20s);
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
@@ -493,6 +496,27 @@ TEST_F(RecordQuorumTest, BareMajorityOfALargeOddGroupListsTheRuns) {
   EXPECT_EQ(list.runs_size(), 1);
   EXPECT_FALSE(list.has_cluster());
   EXPECT_TRUE(is_retryable(list_runs(4)));
+}
+
+TEST_F(RecordQuorumTest, ListOfALargeClusterHasARunThatNoNeighbourKnows) {
+  // With these domains, a record has three holders.
+  constexpr int kNodeCount = 40;
+  for (int index = 0; index < kNodeCount; ++index)
+    cluster_.add_node({.failure_domain = fmt::format("domain{}", std::min(index, 2))});
+  cluster_.wait_until_formed();
+  run_for(10s);
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return parse_envelope(message).rumors().runs().empty();
+  });
+  ASSERT_TRUE(submit_run(0).has_run());
+  int complete_list_count = 0;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    cluster_.send_request(node, make_list_request(""), [&](const auto& response) {
+      complete_list_count += response.runs_size() == 1;
+    });
+  }
+  run_for(10s);
+  EXPECT_EQ(complete_list_count, kNodeCount);
 }
 
 TEST_F(RecordQuorumTest, AnswerUnderAnotherRosterProvesNoListComplete) {
