@@ -180,7 +180,9 @@ paths:
       summary: Uploads a model input of little-endian float64 values, or a blob of a bundle.
       description: >
         Requires Content-Length. The node keeps the blob for 10 minutes; send the job that refers to
-        it to the same node.
+        it to the same node. The deletion of that run ends the time early, unless the node had
+        another upload or renewal of the blob. With the header `Parareal-Releasable: 1`, here or in
+        a renewal, the deletion of any run with the blob may end it.
       parameters:
         - name: offset_bytes
           in: query

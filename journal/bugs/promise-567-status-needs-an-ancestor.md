@@ -6,6 +6,18 @@
 
 **Cause.** Since [wrong-431](wrong-431-failed-retry-leaves-source-certified.md), a continuation records a cancelled or failed predecessor too, and `AncestorReader` fails if it cannot read one. Up to 16 nodes, all records have the same holders.
 
-**Not fixed.** Answering without that record would certify a bound that may be disproved, and reporting no bound would look like a disproof. An explicit error is the safe one of these. A status field for an unconfirmed bound would remove the conflict.
+**Fix.** An outcome is final, and every storage node has it in its catalog, now with the code of a disproving failure. If an ancestor's record is unavailable, `RetryIndex::rules_out_disproof` follows its
+predecessors, retry sources and ended retries there. The request succeeds if all have ended without such a failure. That covers the chains of 0.5.0 too.
 
-**Test.** `tests/known_issues/test_unavailable_predecessor.py`, which is expected to fail.
+**Cost.** The request first waits for the record's refusal. A failed run's summary has one more field.
+
+**Tests.** `RetryIndexTest` and `tests/runs/test_unavailable_ancestor.py`.
+
+## What remains
+
+The ancestor is active in the catalog. In one history its silent holders are down. In another they are cut off, have failed it with `nondeterministic_model`, and have told a client so.
+The other nodes receive the same messages in both, so any bound that they report is a disproved one in the second. Reporting none would look like a disproof in the first. They answer 503.
+
+They also do if the catalog shows a disproof, which may not apply to the continued slice, or a failure that 0.5.0 decided, whose summary has no code. Neither was attempted.
+
+`tests/known_issues/test_unavailable_predecessor.py` is expected to fail.

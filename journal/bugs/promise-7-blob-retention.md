@@ -64,8 +64,18 @@ A resume without a restart has the node's listed copies verified again. Surplus 
 An independent test of these fixes, run by a model, filled the disks by repeating plan, submit and delete: only the submitting node consumed its upload.
 A run's pin now consumes it on any node (`tests/cluster/test_upload_retention.py`).
 
-Open: a node cannot tell a second client's upload from the first one's repetition, so the deletion of the first client's run removes both. Keeping
-every upload for 10 minutes was tried, and filled the disks.
+A node could then not tell a second client's upload from the first one's repetition, so the deletion of the first client's run removed both. Keeping
+every upload for 10 minutes had been tried, and filled the disks.
+
+**Fix.** The repetitions are those of `parareal`, which uploads a missing input again and so needs no guarantee. It now says so with the header `Parareal-Releasable: 1`. Any other upload
+or renewal keeps its 10 minutes, unless it is the node's only one of that blob and the submission comes to that node. A data set's release of its parts follows the same rule.
+
+**Rejected.** Counting uploads against submissions: an ensemble submits many runs for one upload, and would use up another client's.
+
+**Cost.** An HTTP client that uploads one input twice, or to several nodes, occupies that space for 10 minutes even after the run's deletion.
+
+**Tests.** `GuaranteedUploadTest` and `test_uploads_outlive_the_deleted_run_of_another_client`. `test_deletion_frees_the_uploads_of_a_plan_on_other_nodes` imitated a plan
+with plain uploads, which is exactly the loss. It now runs `parareal plan` on each node.
 
 ## `holders` named a released copy
 

@@ -56,8 +56,13 @@ void AncestorReader::handle_ancestor(const std::shared_ptr<Search>& search,
                                      const pb::UnfinishedAncestor& ancestor,
                                      const pb::ClientResponse& response) {
   if (response.error_code() != 0 && !has_error(response, ErrorCode::kNotFound)) {
-    return search->callback(
-        Error{static_cast<ErrorCode>(response.error_code()), response.error_message()});
+    pb::ClientRequest request;
+    request.mutable_confirm_bounds()->set_run_id(ancestor.run_id());
+    const Error error{static_cast<ErrorCode>(response.error_code()), response.error_message()};
+    return backend_.send_request(request, [this, search, error](const pb::ClientResponse& answer) {
+      if (answer.error_code() != 0) return search->callback(error);
+      continue_search(search);
+    });
   }
   const pb::RunStatus& run = response.run();
   const std::string& code =

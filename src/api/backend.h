@@ -32,7 +32,7 @@ class BlobUpload {
   virtual void append(std::span<const std::byte> bytes, Callback<void> callback) = 0;
   // Adds the blob to the store and calls Node::handle_blob_uploaded. Fails with kInvalidArgument or
   // kDataLoss if the bytes do not have the announced digest.
-  virtual void commit(Callback<void> callback) = 0;
+  virtual void commit(bool is_guaranteed, Callback<void> callback) = 0;
 };
 
 // The leading bytes of a blob that has just been verified.

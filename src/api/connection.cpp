@@ -285,6 +285,7 @@ class Connection {
     };
     Result<RoutedRequest> routed = co_await await_callback<RoutedRequest>(route);
     if (!routed) co_return make_error_response(routed.error());
+    routed->request.guarantees_uploads = message["Parareal-Releasable"] != "1";
     if (routed->endpoint == nullptr) co_return co_await receive_blob(parser, routed->request);
     co_return co_await call_endpoint(parser, *routed);
   }
@@ -356,7 +357,7 @@ class Connection {
     if (!copied) co_return refuse_upload(copied.error());
     keeps_alive_ = allows_reuse(parser);
     const std::function commit = [&](Callback<void> callback) {
-      (*upload)->commit(std::move(callback));
+      (*upload)->commit(request.guarantees_uploads, std::move(callback));
     };
     const Result<void> committed = co_await await_callback<void>(commit);
     co_return make_upload_response(committed, digest, offset_bytes + size_bytes);

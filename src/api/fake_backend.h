@@ -108,7 +108,7 @@ class FakeBackend final : public Backend {
       callback({});
     }
 
-    void commit(Callback<void> callback) override {
+    void commit(bool /*is_guaranteed*/, Callback<void> callback) override {
       if (compute_digest(content_) != digest_) {
         return callback(Error{ErrorCode::kDataLoss, "digest mismatch"});
       }

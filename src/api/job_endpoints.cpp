@@ -371,6 +371,7 @@ Result<void> renew_uploads(Service& service, const Request& request, const Respo
   pb::ClientRequest node_request;
   pb::ClientRequest::RenewUploads& renewal = *node_request.mutable_renew_uploads();
   renewal.set_searches_cluster(searches_cluster);
+  renewal.set_is_guaranteed(request.guarantees_uploads);
   for (const json& digest : *digests) {
     const json entry{{"sha256s", digest}};
     JsonReader entry_reader(entry, "the request body");

@@ -20,6 +20,7 @@ struct Request {
   bool is_authenticated = false;
   Principal principal;  // Valid if is_authenticated.
   std::string body;
+  bool guarantees_uploads = true;  // False with the header Parareal-Releasable.
   // Fails if the client has stopped waiting for the response. It may then have repeated the request
   // on another node and made later changes, so call it between resolving a name and the change.
   std::function<Result<void>()> check_client = [] { return Result<void>(); };

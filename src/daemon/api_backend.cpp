@@ -46,7 +46,7 @@ class StoreUpload final : public api::BlobUpload {
     run_file_operation(services_, size_bytes_, write_bytes, std::move(callback));
   }
 
-  void commit(api::Callback<void> callback) override {
+  void commit(bool is_guaranteed, api::Callback<void> callback) override {
     const auto commit_file = [this]() -> Result<BlobHandle> {
       RETURN_IF_ERROR(open_destination());
       if (incoming_blob_) return incoming_blob_->commit();
@@ -55,8 +55,9 @@ class StoreUpload final : public api::BlobUpload {
     };
     run_file_operation(
         services_, size_bytes_, commit_file,
-        [&host = services_.host, callback = std::move(callback)](const Result<BlobHandle>& blob) {
-          callback(blob ? host.handle_blob_uploaded(*blob) : blob.error());
+        [&host = services_.host, is_guaranteed,
+         callback = std::move(callback)](const Result<BlobHandle>& blob) {
+          callback(blob ? host.handle_blob_uploaded(*blob, is_guaranteed) : blob.error());
         });
   }
 

@@ -110,12 +110,12 @@ void NodeHost::handle_blob_received(const BlobHandle& blob) {
   node_->handle_blob_added(blob->digest);
 }
 
-Result<void> NodeHost::handle_blob_uploaded(const BlobHandle& blob) {
+Result<void> NodeHost::handle_blob_uploaded(const BlobHandle& blob, bool is_guaranteed) {
   if (is_stopped_ || !services_.store.publish({blob})) {
     return make_error(ErrorCode::kUnavailable, "this node could not keep blob {}",
                       format_hex(blob->digest));
   }
-  node_->handle_blob_uploaded(blob->digest);
+  node_->handle_blob_uploaded(blob->digest, is_guaranteed);
   return {};
 }
 

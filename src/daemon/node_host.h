@@ -54,7 +54,7 @@ class NodeHost final : private Environment {
   void handle_client_request(const pb::ClientRequest& request, ResponseHandler handle_response);
   void handle_metadata_written(const std::vector<uint64_t>& batch_ids);
   void handle_blob_received(const BlobHandle& blob);
-  Result<void> handle_blob_uploaded(const BlobHandle& blob);
+  Result<void> handle_blob_uploaded(const BlobHandle& blob, bool is_guaranteed = false);
   void handle_blob_synced(const SyncRequest& request);
   void handle_blob_lost(const Digest& digest, const Error& cause);
   void set_models(const std::vector<std::string>& models);

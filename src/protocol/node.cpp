@@ -60,7 +60,8 @@ struct Node::Components {
         records(context, blobs, runs, copies, queue, stored_state),
         handover(context, neighbours, records),
         lister(context, neighbours, records, queue),
-        clients(context, gossip, blobs, exchange, copies, loads, lister, queue) {
+        clients(context, gossip, blobs, exchange, copies, loads, lister, queue,
+                records.get_retries()) {
     serve_mode_exchanges(context, records);
     queue.set_unreserved_space(unreserved_space);
     gossip.add_payload({.write =
@@ -217,10 +218,10 @@ void Node::handle_blob_added(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->blobs.handle_added(digest); });
 }
 
-void Node::handle_blob_uploaded(const Digest& digest) {
+void Node::handle_blob_uploaded(const Digest& digest, bool is_guaranteed) {
   components_->context.runtime.process_event([&] {
     components_->blobs.handle_added(digest);
-    components_->blobs.retain_upload(digest);
+    components_->blobs.retain_upload(digest, is_guaranteed);
   });
 }
 

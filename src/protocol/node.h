@@ -31,8 +31,9 @@ class Node {
   // A peer's transfer is in the store, not yet fsynced. Unreferenced blobs are removed soon.
   void handle_blob_added(const Digest& digest);
   // A client's upload is in the store. It is kept for 10 minutes, for a submission to refer to.
-  void handle_blob_uploaded(const Digest& digest);
-  // Ends that retention.
+  // See BlobTable::retain_upload for `is_guaranteed`.
+  void handle_blob_uploaded(const Digest& digest, bool is_guaranteed);
+  // Ends that retention, unless it is guaranteed to another client.
   void release_upload(const Digest& digest);
   void handle_blob_synced(const Digest& digest, uint64_t sync_id);
   // Any read, sync or scrub found the blob missing or corrupt, and it is no longer in the store.

@@ -155,7 +155,7 @@ void SimulatedNode::receive_blob(const pb::Blob& blob) {
 
 bool SimulatedNode::upload_blob(const pb::Blob& blob) {
   if (!disk_.write_blob(blob)) return false;
-  node_->handle_blob_uploaded(blob.digest());
+  node_->handle_blob_uploaded(blob.digest(), /*is_guaranteed=*/false);
   return true;
 }
 

@@ -82,17 +82,6 @@ def test_blobs_of_deleted_run_leave_the_disks_while_a_node_is_absent():
 
 
 @known_issue("promise-7")
-def test_upload_outlives_the_deleted_run_of_another_client(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    job, digest = upload_job_input(cluster, 0)
-    upload_job_input(cluster, 0)
-    cluster.run("delete", complete_on_node(cluster, 0, job))
-    poll_until(lambda: not faults.find_copies(cluster, digest), 60)
-    response = cluster.post_job(job | {"steps": 80})
-    assert_promise(response.status == 200, response)
-
-
-@known_issue("promise-7")
 def test_copy_that_was_replaced_during_a_pause_leaves_the_disk(start_cluster):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1})

@@ -174,6 +174,8 @@ HeaderList make_headers(const HttpCredentials& credentials, const HttpRequest& r
   curl_slist* headers = curl_slist_append(nullptr, "Expect:");
   headers = curl_slist_append(headers, ("Authorization: Bearer " + credentials.token).c_str());
   headers = curl_slist_append(headers, ("Content-Type: " + request.content_type).c_str());
+  // A submission uploads an input again if the node has released it.
+  headers = curl_slist_append(headers, "Parareal-Releasable: 1");
   if (credentials.cluster_id != 0) {
     headers = curl_slist_append(
         headers, ("Parareal-Cluster-Id: " + format_cluster_id(credentials.cluster_id)).c_str());

@@ -120,14 +120,30 @@ void BlobTable::touch(const Digest& digest) {
       std::max(expiry_time, runtime.get_time() + runtime.get_duration(kUnusedBlobLifetime));
 }
 
-void BlobTable::retain_upload(const Digest& digest) {
-  if (contains(digest) || watchers_.contains(digest))
-    uploads_[digest] = {context_.runtime.get_time() + kUploadLifetime, ""};
+void BlobTable::retain_upload(const Digest& digest, bool is_guaranteed) {
+  if (!contains(digest) && !watchers_.contains(digest)) return;
+  const auto [entry, is_new] = uploads_.try_emplace(digest);
+  const Instant expiry_time = context_.runtime.get_time() + kUploadLifetime;
+  entry->second = {.expiry_time = expiry_time,
+                   .guaranteed_until = is_guaranteed ? expiry_time : entry->second.guaranteed_until,
+                   .is_sole_retention = is_new,
+                   .consuming_run_id = ""};
 }
 
 void BlobTable::consume_upload(const std::string& run_id, const Digest& digest) {
   const auto upload = uploads_.find(digest);
-  if (upload != uploads_.end()) upload->second.consuming_run_id = run_id;
+  if (upload == uploads_.end()) return;
+  upload->second.consuming_run_id = run_id;
+  if (upload->second.is_sole_retention) upload->second.guaranteed_until = kDistantPast;
+}
+
+void BlobTable::release_upload(const Digest& digest) {
+  const auto entry = uploads_.find(digest);
+  if (entry == uploads_.end()) return;
+  Upload& upload = entry->second;
+  upload.expiry_time = upload.guaranteed_until;
+  if (upload.is_sole_retention || context_.runtime.get_time() >= upload.expiry_time)
+    uploads_.erase(entry);
 }
 
 bool BlobTable::make_durable(const Digest& digest) {
@@ -170,7 +186,9 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   set_pin(run_id, digest, /*expiry_saved_count=*/0);
   if (was_pinned) return;
   find_entry(digest)->expiry_time = kDistantPast;
-  consume_upload(run_id, digest);  // A plan uploads the inputs to several nodes.
+  // A plan uploads the inputs to several nodes.
+  if (const auto upload = uploads_.find(digest); upload != uploads_.end())
+    upload->second.consuming_run_id = run_id;
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
 }
 
@@ -378,8 +396,9 @@ void BlobTable::touch_uploads() {
   std::erase_if(uploads_, [&](const auto& entry) {
     const auto& [digest, upload] = entry;
     touch(digest);
-    return context_.runtime.get_time() >= upload.expiry_time ||
-           context_.catalog.is_deleted(upload.consuming_run_id);
+    const bool is_run_deleted = context_.catalog.is_deleted(upload.consuming_run_id);
+    return context_.runtime.get_time() >=
+           (is_run_deleted ? upload.guaranteed_until : upload.expiry_time);
   });
 }
 

@@ -44,10 +44,13 @@ class BlobTable {
   void remove_from_cache(const Digest& digest);
   bool is_cached(const Digest& digest) const { return cached_digests_.contains(digest); }
   // Keeps a blob, if present or being fetched, as a client's upload: for kUploadLifetime from now,
-  // or until the deletion of a run that consumes it after this call.
-  void retain_upload(const Digest& digest);
+  // or until it is released, or a run is deleted that pins or consumes it after this call. With
+  // `is_guaranteed`, that time is shortened only if this is the sole retention when it is released
+  // or consumed, since a request that uses the blob may otherwise be another client's.
+  void retain_upload(const Digest& digest, bool is_guaranteed = false);
+  // For a submission to this node.
   void consume_upload(const std::string& run_id, const Digest& digest);
-  void release_upload(const Digest& digest) { uploads_.erase(digest); }
+  void release_upload(const Digest& digest);
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
   bool make_durable(const Digest& digest);
@@ -124,6 +127,8 @@ class BlobTable {
   using Pins = boost::container::flat_map<CompactDigest, Pin, CompactDigest::Less>;
   struct Upload {
     Instant expiry_time;
+    Instant guaranteed_until = kDistantPast;
+    bool is_sole_retention = true;
     std::string consuming_run_id;  // Of the latest submission since the upload, or empty.
   };
   struct Watchers {

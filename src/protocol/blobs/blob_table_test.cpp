@@ -54,6 +54,65 @@ TEST(BlobTableTest, BlobThatArrivesAfterItsRetentionIsKept) {
   EXPECT_TRUE(blobs.contains(digest));
 }
 
+class GuaranteedUploadTest : public testing::Test {
+ protected:
+  GuaranteedUploadTest() {
+    blobs_.handle_added(digest_);
+    blobs_.retain_upload(digest_, /*is_guaranteed=*/true);
+  }
+
+  void pin_and_delete_run() {
+    blobs_.pin(run_id_, digest_);
+    pb::RunSummary tombstone;
+    tombstone.set_run_id(run_id_);
+    tombstone.set_version(2);
+    tombstone.set_is_deleted(true);
+    test_.context.catalog.merge(tombstone, /*is_rumor=*/false);
+  }
+  bool is_kept_after(Duration duration) {
+    blobs_.remove_expired_blobs();
+    test_.environment.time += duration;
+    blobs_.remove_expired_blobs();
+    for (int count = 0; count < 2; ++count) {
+      test_.advance_time({2 * kUnusedBlobLifetime.count});
+      blobs_.remove_expired_blobs();
+    }
+    return blobs_.contains(digest_);
+  }
+
+  TestCluster test_{1, 1};
+  BlobTable blobs_{test_.context, {}};
+  const Digest digest_ = compute_digest(std::string_view("input"));
+  const std::string run_id_ = "0123456789abcdef";
+};
+
+TEST_F(GuaranteedUploadTest, SoleUploadEndsWithItsRun) {
+  blobs_.consume_upload(run_id_, digest_);
+  pin_and_delete_run();
+  EXPECT_FALSE(is_kept_after(Duration(0)));
+}
+
+TEST_F(GuaranteedUploadTest, OutlivesARunThatAnotherNodeHasSubmitted) {
+  pin_and_delete_run();
+  EXPECT_TRUE(is_kept_after(kUploadLifetime / 2));
+  EXPECT_FALSE(is_kept_after(kUploadLifetime / 2));
+}
+
+TEST_F(GuaranteedUploadTest, OutlivesTheRunOfASecondUpload) {
+  blobs_.retain_upload(digest_);
+  blobs_.consume_upload(run_id_, digest_);
+  pin_and_delete_run();
+  EXPECT_TRUE(is_kept_after(kUploadLifetime / 2));
+  EXPECT_FALSE(is_kept_after(kUploadLifetime / 2));
+}
+
+TEST_F(GuaranteedUploadTest, OutlivesTheReleaseOfASecondUpload) {
+  blobs_.retain_upload(digest_);
+  blobs_.release_upload(digest_);
+  EXPECT_TRUE(is_kept_after(kUploadLifetime / 2));
+  EXPECT_FALSE(is_kept_after(kUploadLifetime / 2));
+}
+
 TEST(BlobTableTest, PackedPinsAreLoadedLikeTheirRows) {
   const std::string run_id = "0123456789abcdef";
   StoredState state;

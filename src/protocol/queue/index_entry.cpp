@@ -5,6 +5,7 @@
 #include "common/glob.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/membership/run_control.h"
+#include "scheme/certificate/disproof.h"
 
 namespace parareal {
 namespace {
@@ -64,10 +65,19 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition) {
   return entry;
 }
 
+// A retry repeats the computation that has failed, so only its completion clears the doubt.
+std::string get_disproving_failure_code(const pb::Register& value) {
+  if (disproves_bound(value.failure().code(), /*error_bound=*/1)) return value.failure().code();
+  if (value.summary().state() == pb::RUN_STATE_COMPLETE) return "";
+  return value.definition().job().retry_source().disproving_failure_code();
+}
+
 void update_index_entry(pb::Register& value) {
   pb::RunSummary& summary = *value.mutable_summary();
   if (summary.is_deleted() || summary.is_data_set()) return summary.clear_index_entry();
   pb::RunIndexEntry& entry = *summary.mutable_index_entry() = make_index_entry(value.definition());
+  if (summary.state() == pb::RUN_STATE_FAILED)
+    entry.set_disproving_failure_code(get_disproving_failure_code(value));
   if (!is_active(summary)) return entry.clear_awaits_predecessor();
   const pb::Job& job = value.definition().job();
   entry.set_requirements(extract_requirements(job.problem()).SerializeAsString());

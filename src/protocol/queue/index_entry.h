@@ -21,6 +21,9 @@ pb::RunIndexEntry make_index_entry(const pb::RunDefinition& definition);
 // Call it after each change of the register.
 void update_index_entry(pb::Register& value);
 
+// See RunStatus.disproving_failure_code. A deletion keeps it in the tombstone.
+std::string get_disproving_failure_code(const pb::Register& value);
+
 // Whether the requirements lack the job's memory_gib, as in an entry that format 5 stored.
 bool has_incomplete_index_entry(const pb::Register& value);
 

@@ -29,6 +29,7 @@ class RecordService {
   const pb::Register* find_register(const std::string& run_id) const;
   // Returns a run of whose record this node is a holder, or an empty string.
   std::string find_held_run_id() const;
+  const RetryIndex& get_retries() const { return retries_; }
   bool has_unpublished_blobs() const { return blobs_.has_unpublished_pins(); }
   // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
   // nothing if this node has no replica of it and is none of its holders.

@@ -11,7 +11,6 @@
 #include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "protocol/record/thinning_decision.h"
-#include "scheme/certificate/disproof.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -165,13 +164,6 @@ bool has_control_values(const pb::Register& value, const pb::RunControl& change)
     merged.set_is_deadline_infeasible(control.is_deadline_infeasible());
   return control.version() > change.version() &&
          merged.SerializeAsString() == control.SerializeAsString();
-}
-
-// A retry repeats the computation that has failed, so only its completion clears the doubt.
-std::string get_disproving_failure_code(const pb::Register& value) {
-  if (disproves_bound(value.failure().code(), /*error_bound=*/1)) return value.failure().code();
-  if (value.summary().state() == pb::RUN_STATE_COMPLETE) return "";
-  return value.definition().job().retry_source().disproving_failure_code();
 }
 
 bool set_deleted(pb::Register& value, int64_t wall_time_ms) {

@@ -45,9 +45,6 @@ bool update_control(pb::Register& value, const pb::RunControl& change);
 // Whether `change`, or later ones, have set each of its present fields to its value.
 bool has_control_values(const pb::Register& value, const pb::RunControl& change);
 
-// See RunStatus.disproving_failure_code. A deletion keeps it in the tombstone.
-std::string get_disproving_failure_code(const pb::Register& value);
-
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
 
 // Applies a request with cancel_run, delete_run or update_run, if the run has an expected state.

@@ -1,6 +1,9 @@
 #include "protocol/record/retry_index.h"
 
+#include <algorithm>
 #include <functional>
+#include <iterator>
+#include <vector>
 
 #include "common/run_id.h"
 
@@ -19,10 +22,10 @@ void RetryIndex::add_summary(const pb::RunSummary& summary) {
   }
 }
 
-void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
-  if (run.state() == pb::RUN_STATE_COMPLETE || run.accepted_count() == 0) return;
-  std::set<std::string> source_ids = {run.run_id()};
-  if (run.retry_source().reused_slice_count() > 0) source_ids.insert(run.retry_source().run_id());
+std::set<std::string> RetryIndex::list_ended_retries(const std::string& run_id,
+                                                     const pb::RetrySource& source) const {
+  std::set<std::string> source_ids = {run_id};
+  if (source.reused_slice_count() > 0) source_ids.insert(source.run_id());
   std::set<std::string> run_ids;
   for (const std::string& source_id : source_ids) {
     if (const auto entry = retry_ids_.find(source_id); entry != retry_ids_.end())
@@ -35,6 +38,12 @@ void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
       if (!retry->disproving_failure_code().empty()) run_ids.insert(retry->run_id());
     }
   }
+  return run_ids;
+}
+
+void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
+  if (run.state() == pb::RUN_STATE_COMPLETE || run.accepted_count() == 0) return;
+  std::set<std::string> run_ids = list_ended_retries(run.run_id(), run.retry_source());
   run_ids.erase(run.run_id());
   for (const std::string& run_id : run_ids) {
     pb::UnfinishedAncestor& retry = *run.add_unfinished_ancestors();
@@ -42,6 +51,32 @@ void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
     retry.set_error_bound(1);
     retry.set_is_retry_source(true);
   }
+}
+
+bool RetryIndex::rules_out_disproof(const std::string& run_id) const {
+  std::vector<std::string> pending_ids = {run_id};
+  std::set<std::string> visited_ids = {""};
+  while (!pending_ids.empty()) {
+    const auto [id, is_new] = visited_ids.insert(std::move(pending_ids.back()));
+    pending_ids.pop_back();
+    if (!is_new) continue;
+    const pb::RunSummary* summary = catalog_.find(*id);
+    if (summary == nullptr || !summary->disproving_failure_code().empty()) return false;
+    if (summary->is_deleted()) continue;
+    if (is_active(*summary) || !summary->has_index_entry()) return false;
+    const pb::RunIndexEntry& entry = summary->index_entry();
+    pending_ids.push_back(entry.predecessor_run_id());
+    if (summary->state() == pb::RUN_STATE_COMPLETE) continue;
+    if ((summary->state() == pb::RUN_STATE_FAILED && !entry.has_disproving_failure_code()) ||
+        !entry.disproving_failure_code().empty() ||
+        !entry.retry_source().disproving_failure_code().empty()) {
+      return false;
+    }
+    pending_ids.push_back(entry.retry_source().run_id());
+    std::ranges::copy(list_ended_retries(*id, entry.retry_source()),
+                      std::back_inserter(pending_ids));
+  }
+  return true;
 }
 
 }  // namespace parareal

@@ -18,8 +18,15 @@ class RetryIndex {
 
   // Unless the run is complete, adds those of it and of its own source to its unfinished_ancestors.
   void add_ended_retries(pb::RunStatus& run) const;
+  // Whether the catalog shows that the run, and each one on which its bounds may rest, has ended
+  // without a disproving failure. An outcome is final, so an outdated catalog can only miss a
+  // retry.
+  bool rules_out_disproof(const std::string& run_id) const;
 
  private:
+  // Of the run and of `source`, its own source. May include the run.
+  std::set<std::string> list_ended_retries(const std::string& run_id,
+                                           const pb::RetrySource& source) const;
   void add_summary(const pb::RunSummary& summary);
 
   const Catalog& catalog_;

@@ -40,7 +40,7 @@ class BlobGathering : public std::enable_shared_from_this<BlobGathering> {
   pb::ClientResponse retain_blobs() {
     pb::ClientResponse response;
     for (const Digest& digest : request_.digests()) {
-      blobs_.retain_upload(digest);
+      blobs_.retain_upload(digest, request_.is_guaranteed());
       if (!blobs_.contains(digest)) response.add_missing_digests(digest);
     }
     return response;

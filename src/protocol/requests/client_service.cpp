@@ -71,7 +71,7 @@ bool needs_draining_nodes(const NodeContext& context) {
 
 ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
                              BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
-                             RunLister& lister, RunQueue& queue)
+                             RunLister& lister, RunQueue& queue, const RetryIndex& retries)
     : context_(context),
       gossip_(gossip),
       blobs_(blobs),
@@ -79,7 +79,8 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       copies_(copies),
       loads_(loads),
       lister_(lister),
-      queue_(queue) {
+      queue_(queue),
+      retries_(retries) {
   serve_blob_searches(context, blobs);
   serve_registered_model_votes(context);
   context.messenger.set_handler(pb::Envelope::kProxiedRequest,
@@ -152,6 +153,11 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kConfirmRegisteredModel:
       return confirm_registered_model(context_, request.confirm_registered_model(),
                                       std::move(handler));
+    case pb::ClientRequest::kConfirmBounds:
+      if (retries_.rules_out_disproof(request.confirm_bounds().run_id())) return handler({});
+      return handler(make_error_response(make_error(ErrorCode::kUnavailable,
+                                                    "the bounds of run_id={} need its record",
+                                                    request.confirm_bounds().run_id())));
     case pb::ClientRequest::kAttachModel:
       return attach_model(request, handler);
     case pb::ClientRequest::kGetCluster:

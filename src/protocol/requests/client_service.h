@@ -19,7 +19,7 @@ class ClientService {
  public:
   ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
                 BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
-                RunLister& lister, RunQueue& queue);
+                RunLister& lister, RunQueue& queue, const RetryIndex& retries);
 
   // `handler` runs once, perhaps before the function returns.
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
@@ -43,6 +43,7 @@ class ClientService {
   const LoadTable& loads_;
   RunLister& lister_;
   RunQueue& queue_;
+  const RetryIndex& retries_;
   ModeChanger modes_{context_};
   DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
   DeliveryLister deliveries_{context_};

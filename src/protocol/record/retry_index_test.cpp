@@ -1,0 +1,77 @@
+#include "protocol/record/retry_index.h"
+
+#include <gtest/gtest.h>
+
+#include "common/run_id.h"
+#include "protocol/context/test_cluster.h"
+#include "protocol/queue/index_entry.h"
+
+namespace parareal {
+namespace {
+
+class RetryIndexTest : public testing::Test {
+ protected:
+  static pb::Register make_run(const std::string& name, pb::RunState state,
+                               const std::string& failure_code = "",
+                               const std::string& predecessor_name = "") {
+    pb::Register value;
+    value.mutable_summary()->set_run_id(compute_run_id(name));
+    value.mutable_summary()->set_version(2);
+    value.mutable_summary()->set_state(state);
+    value.mutable_failure()->set_code(failure_code);
+    if (!predecessor_name.empty()) {
+      value.mutable_definition()->mutable_job()->set_predecessor_run_id(
+          compute_run_id(predecessor_name));
+    }
+    return value;
+  }
+  static pb::Register make_retry(const std::string& name, const std::string& failure_code,
+                                 const std::string& source_name) {
+    pb::Register value = make_run(name, pb::RUN_STATE_FAILED, failure_code);
+    pb::RetrySource& source = *value.mutable_definition()->mutable_job()->mutable_retry_source();
+    source.set_run_id(compute_run_id(source_name));
+    source.set_reused_slice_count(1);
+    return value;
+  }
+  void publish_run(pb::Register value) {
+    update_index_entry(value);
+    test_.context.catalog.merge(value.summary(), /*is_rumor=*/false);
+  }
+  bool rules_out_disproof(const std::string& name) const {
+    return retries_.rules_out_disproof(compute_run_id(name));
+  }
+
+  TestCluster test_{1, 1};
+  RetryIndex retries_{test_.context.catalog};
+};
+
+TEST_F(RetryIndexTest, OnlyAKnownHarmlessOutcomeRulesOutADisproof) {
+  publish_run(make_run("complete", pb::RUN_STATE_COMPLETE));
+  publish_run(make_run("cancelled", pb::RUN_STATE_CANCELLED));
+  publish_run(make_run("failed", pb::RUN_STATE_FAILED, "worker_failure"));
+  for (const char* name : {"complete", "cancelled", "failed"})
+    EXPECT_TRUE(rules_out_disproof(name)) << name;
+
+  publish_run(make_run("running", pb::RUN_STATE_RUNNING));
+  publish_run(make_run("disproved", pb::RUN_STATE_FAILED, "nondeterministic_model"));
+  pb::RunSummary older = make_run("older", pb::RUN_STATE_FAILED).summary();
+  older.mutable_index_entry()->set_name("without a failure code");
+  test_.context.catalog.merge(older, /*is_rumor=*/false);
+  for (const std::string name : {"running", "disproved", "older", "unknown"}) {
+    EXPECT_FALSE(rules_out_disproof(name)) << name;
+    publish_run(make_run("after " + name, pb::RUN_STATE_COMPLETE, "", name));
+    EXPECT_FALSE(rules_out_disproof("after " + name)) << name;
+  }
+}
+
+TEST_F(RetryIndexTest, DisprovedRetryLeavesItsSourceAndOtherRetriesInDoubt) {
+  publish_run(make_run("source", pb::RUN_STATE_CANCELLED));
+  publish_run(make_retry("first", "worker_failure", "source"));
+  EXPECT_TRUE(rules_out_disproof("source"));
+  publish_run(make_retry("second", "error_bound_contradicted", "source"));
+  EXPECT_FALSE(rules_out_disproof("source"));
+  EXPECT_FALSE(rules_out_disproof("first"));
+}
+
+}  // namespace
+}  // namespace parareal
