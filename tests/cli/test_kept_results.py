@@ -1,8 +1,8 @@
 """A failed solve keeps its finished slices, and no result replaces what the user still needs."""
 
 import json
-import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -176,18 +176,65 @@ def test_derived_name_replaces_no_result_with_an_appended_variable(
     assert "anomaly" in xarray.load_dataset(tmp_path / "basin.nc")
 
 
-def test_derived_name_replaces_no_result_that_was_edited_in_place(client, make_job, tmp_path):
-    try:
-        os.setxattr(tmp_path, "user.test", b"")
-    except OSError:
-        pytest.skip("tmp_path has no extended attributes")
+def overwrite_temperature(path):
+    with netCDF4.Dataset(path, "r+") as file:
+        file["temperature"][:] = 99
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_derived_name_replaces_no_result_that_was_edited_in_place(
+    client, make_job, tmp_path, is_copy
+):
     arguments = ["run", make_job(**TINY_JOB, name="basin"), "--in-process", "--output", tmp_path]
     client.run(*arguments)
-    time.sleep(0.05)  # Longer than a tick of the file system's clock.
-    with netCDF4.Dataset(tmp_path / "basin.nc", "r+") as file:
-        file["temperature"][:] = 99
-    client.run(*arguments, exit_code=2)
+    if is_copy:
+        shutil.copyfile(tmp_path / "basin.nc", tmp_path / "copy.nc").replace(tmp_path / "basin.nc")
+    overwrite_temperature(tmp_path / "basin.nc")
+    assert "was modified" in client.run(*arguments, exit_code=2).stderr
     assert xarray.load_dataset(tmp_path / "basin.nc").temperature.max() == 99
+
+
+def test_derived_name_replaces_a_copy_only_if_its_bytes_are_unchanged(client, make_job, tmp_path):
+    arguments = ["run", make_job(**TINY_JOB, name="basin"), "--in-process", "--output", tmp_path]
+    path = tmp_path / "basin.nc"
+    client.run(*arguments)
+    shutil.copyfile(path, tmp_path / "copy.nc").replace(path)
+    client.run(*arguments)
+    assert list(tmp_path.glob("basin.nc*")) == [path]
+    value = xarray.load_dataset(path).temperature.max().values.tobytes()
+    assert value in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(value, bytes(len(value))))
+    assert "was modified" in client.run(*arguments, exit_code=2).stderr
+
+
+def test_derived_name_keeps_backups_of_results_of_0_5_0(client, make_job, tmp_path):
+    job_path = make_job(**TINY_JOB, name="basin", output={"means": 20, "sampling": 10, "snapshots": 20})
+    arguments = ["run", job_path, "--in-process", "--output", tmp_path]
+    client.run(*arguments)
+    paths = list(tmp_path.glob("basin*.nc"))
+    assert len(paths) == 2
+    for number in (1, 2):
+        for path in paths:
+            overwrite_temperature(path)
+            with netCDF4.Dataset(path, "r+") as file:
+                file.source = "parareal 0.5.0"
+        contents = [path.read_bytes() for path in paths]
+        assert f"basin.nc.~{number}~" in client.run(*arguments).stderr
+        assert [Path(f"{path}.~{number}~").read_bytes() for path in paths] == contents
+        assert all(xarray.load_dataset(path).temperature.max() < 99 for path in paths)
+
+
+def test_derived_name_keeps_a_backup_of_a_file_that_appears_during_the_solve(
+    client, make_job, tmp_path
+):
+    fine_body = f"""FILE* file = fopen("{tmp_path}/slab.nc", "w");
+                    fputs("notes", file); fclose(file);"""
+    compile_slab_plugin(tmp_path, fine_body)
+    model = {"source": str(tmp_path / "slab.so")}
+    job_path = make_job(**SLAB_JOB | {"name": "slab", "model": model})
+    client.run("run", job_path, "--in-process", "--no-isolation", "--output", tmp_path)
+    assert (tmp_path / "slab.nc.~1~").read_text() == "notes"
+    assert xarray.load_dataset(tmp_path / "slab.nc").result_status == "complete"
 
 
 def test_derived_name_replaces_no_subset_of_a_result(client, make_job, tmp_path):

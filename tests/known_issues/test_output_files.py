@@ -1,8 +1,5 @@
 """Temporary files that are left behind, and results that a reader refuses."""
 
-import shutil
-
-import netCDF4
 import xarray
 from support.harness import SMALL_JOB, format_toml, wait_until
 from support.scenarios import TINY_JOB, assert_promise, known_issue, start_command
@@ -29,16 +26,3 @@ def test_xarray_opens_a_result_without_records(cluster, make_job, tmp_path):
         xarray.load_dataset(tmp_path / "result.nc")
     except ValueError as error:
         assert_promise(False, error)
-
-
-@known_issue("loss-506")
-def test_run_keeps_a_copied_result_whose_values_were_edited_in_place(client, make_job, tmp_path):
-    arguments = ["run", make_job(**TINY_JOB, name="basin"), "--in-process", "--output", tmp_path]
-    client.run(*arguments)
-    # A copy has no extended attributes, like a result of 0.5.0.
-    shutil.copyfile(tmp_path / "basin.nc", tmp_path / "copy.nc").replace(tmp_path / "basin.nc")
-    with netCDF4.Dataset(tmp_path / "basin.nc", "r+") as file:
-        file["temperature"][:] = 99
-    client.run(*arguments, exit_code=None)
-    temperature = xarray.load_dataset(tmp_path / "basin.nc").temperature.max().item()
-    assert_promise(temperature == 99, temperature)

@@ -194,6 +194,7 @@ Result<void> write_netcdf_files(ClusterClient& client, const FetchOptions& optio
   if (!snapshots->empty()) {
     const auto snapshot_file = join_members(*snapshots, summary, get_second_path(path));
     RETURN_IF_ERROR(snapshot_file);
+    RETURN_IF_ERROR(back_up_unverified_file(get_second_path(path)));
     RETURN_IF_ERROR((*snapshot_file)->commit());
     summary["snapshots"] = {{"output", get_second_path(path)}};
   }

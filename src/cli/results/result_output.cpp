@@ -195,7 +195,11 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const CertifiedSlice> slic
     summary_["raw_directory"] = options_.raw_directory;
   }
   // No NetCDF file gets its name before every write has succeeded.
-  for (const auto& [series, file] : netcdf_files_) RETURN_IF_ERROR(file.writer->commit_file());
+  for (const auto& [series, file] : netcdf_files_) {
+    if (options_.has_derived_name || file.path != options_.netcdf_path)
+      RETURN_IF_ERROR(back_up_unverified_file(file.path));
+    RETURN_IF_ERROR(file.writer->commit_file());
+  }
   if (restart_file_) RETURN_IF_ERROR(restart_file_->commit());
   summary_["state_count"] = state_count_;
   summary_["partial"] = !partial_label_.empty();

@@ -27,6 +27,7 @@ struct OutputOptions {
   NetcdfSelection netcdf_selection{};
   std::string restart_path{};  // Gets the last selected state.
   bool shows_progress = true;
+  bool has_derived_name = false;  // The user has not given the file name of `netcdf_path`.
   ProtectedInputs inputs{};
   // If set, a command model's result is only staged and checked, and its commit is appended here.
   std::vector<std::function<Result<void>()>>* deferred_commits = nullptr;

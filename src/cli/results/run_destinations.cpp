@@ -76,6 +76,7 @@ Result<std::vector<OutputOptions>> prepare_run_destinations(std::span<const Load
     const pb::Problem& problem = jobs[outputs.size()].get_problem();
     OutputOptions& output = outputs.emplace_back();
     output.inputs = inputs;
+    output.has_derived_name = true;
     if (!raw_directory.empty()) output.raw_directory = fs::path(raw_directory) / stem;
     if (!output_directory.empty())
       output.netcdf_path =

@@ -1,8 +1,12 @@
 #include "cli/results/series_file.h"
 
+#include <cerrno>
+#include <cstdio>
+
 #include "cli/results/zarr_directory.h"
 #include "cli/support/console.h"
 #include "cli/support/temporary_paths.h"
+#include "netcdf/output/file_checksum.h"
 #include "netcdf/output/file_origin.h"
 #include "netcdf/output/output_file.h"
 #include "result/job_result.h"
@@ -23,6 +27,11 @@ Error refuse_other_file(const std::filesystem::path& path) {
                     "the output {} exists, and is no result of parareal; move it, or choose "
                     "another path",
                     path.string());
+}
+
+bool has_file_content(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::is_regular_file(path, error) && !std::filesystem::is_empty(path, error);
 }
 
 }  // namespace
@@ -63,12 +72,34 @@ Result<void> check_named_path(const std::filesystem::path& path) {
 }
 
 Result<void> check_derived_path(const std::filesystem::path& path) {
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error) ||
-                             std::filesystem::is_empty(path) ||
-                             netcdf::read_file_origin(path) == netcdf::FileOrigin::kResult) {
+  if (!has_file_content(path)) return {};
+  const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
+  if (origin == netcdf::FileOrigin::kEarlierResult) return {};
+  if (origin != netcdf::FileOrigin::kResult) return refuse_other_file(path);
+  if (netcdf::has_valid_checksum(path)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "the output {} was modified after parareal had written it; move it, or choose "
+                    "another path",
+                    path.string());
+}
+
+Result<void> back_up_unverified_file(const std::filesystem::path& path) {
+  if (!has_file_content(path)) return {};
+  const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
+  if ((origin == netcdf::FileOrigin::kResult || origin == netcdf::FileOrigin::kEarlierResult) &&
+      netcdf::has_valid_checksum(path)) {
     return {};
   }
-  return refuse_other_file(path);
+  // The new file replaces the target of a symbolic link.
+  const std::string target = std::filesystem::weakly_canonical(path);
+  std::string backup_path;
+  for (int number = 1; backup_path.empty() || std::filesystem::exists(backup_path); ++number)
+    backup_path = fmt::format("{}.~{}~", target, number);
+  if (std::rename(target.c_str(), backup_path.c_str()) != 0)
+    return errno == ENOENT ? Result<void>() : make_errno_error("rename", path);
+  print_note(fmt::format("note: the earlier {} is now {}, since no checksum shows it unmodified",
+                         path.string(), backup_path));
+  return {};
 }
 
 Result<void> check_second_path(const std::filesystem::path& path, bool is_written) {

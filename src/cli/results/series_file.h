@@ -32,8 +32,12 @@ void write_result_status(ArrayFile& file, const std::string& title, bool is_part
 // of a stored job may be.
 Result<void> check_named_path(const std::filesystem::path& path);
 
-// For a NetCDF file whose name the user has not given. Fails if it has content, but no result.
+// For a NetCDF file whose name the user has not given. Fails if it has content, but no result, or
+// a result of this release that was modified.
 Result<void> check_derived_path(const std::filesystem::path& path);
+// Call it just before such a file is replaced. Renames the file to a numbered backup unless it is a
+// result with a valid checksum: it may be from an earlier release, or have changed since the check.
+Result<void> back_up_unverified_file(const std::filesystem::path& path);
 
 // Applies check_derived_path to the file beside `path` if the result has that, and else warns of an
 // earlier result's.

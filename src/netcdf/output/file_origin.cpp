@@ -1,30 +1,15 @@
 #include "netcdf/output/file_origin.h"
 
 #include <netcdf.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <cmath>
-#include <cstdint>
 #include <string>
 
+#include "common/version.h"
 #include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {
 namespace {
-
-constexpr const char* kTimeAttributeName = "user.parareal.mtime_ns";
-
-int64_t get_modification_time_ns(const struct stat& status) {
-  return status.st_mtim.tv_sec * int64_t{1'000'000'000} + status.st_mtim.tv_nsec;
-}
-
-bool is_modified_since_record(const std::filesystem::path& path) {
-  int64_t time_ns = 0;
-  struct stat status{};
-  return getxattr(path.c_str(), kTimeAttributeName, &time_ns, sizeof(time_ns)) == sizeof(time_ns) &&
-         stat(path.c_str(), &status) == 0 && get_modification_time_ns(status) > time_ns;
-}
 
 std::string read_global_text(int file_id, const char* name) {
   size_t length = 0;
@@ -63,24 +48,18 @@ bool is_rewritten(int file_id) {
 }
 
 FileOrigin classify_file(int file_id) {
+  const std::string source = read_global_text(file_id, "source");
   // The file of an ensemble has no source if its members differ in it.
-  if (!read_global_text(file_id, "source").starts_with("parareal") &&
-      !has_global_attribute(file_id, "parareal_format_version")) {
+  if (!source.starts_with("parareal") && !has_global_attribute(file_id, "parareal_format_version"))
     return FileOrigin::kOtherProgram;
-  }
-  return has_global_attribute(file_id, "result_status") && !is_rewritten(file_id)
+  if (!has_global_attribute(file_id, "result_status") || is_rewritten(file_id))
+    return FileOrigin::kRelatedFile;
+  return source.starts_with("parareal " + std::string(kReleaseVersion))
              ? FileOrigin::kResult
-             : FileOrigin::kRelatedFile;
+             : FileOrigin::kEarlierResult;
 }
 
 }  // namespace
-
-void record_modification_time(int descriptor) {
-  struct stat status{};
-  if (fstat(descriptor, &status) != 0) return;
-  const int64_t time_ns = get_modification_time_ns(status);
-  fsetxattr(descriptor, kTimeAttributeName, &time_ns, sizeof(time_ns), /*flags=*/0);
-}
 
 FileOrigin read_file_origin(const std::filesystem::path& path) {
   // nc_open cannot mistake a canonical path for a URL.
@@ -92,9 +71,7 @@ FileOrigin read_file_origin(const std::filesystem::path& path) {
   if (nc_open(local_path.c_str(), NC_NOWRITE, &file_id) != NC_NOERR) return FileOrigin::kUnknown;
   const FileOrigin origin = classify_file(file_id);
   nc_close(file_id);
-  return origin == FileOrigin::kResult && is_modified_since_record(local_path)
-             ? FileOrigin::kRelatedFile
-             : origin;
+  return origin;
 }
 
 }  // namespace parareal::netcdf

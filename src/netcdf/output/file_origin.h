@@ -7,14 +7,11 @@ namespace parareal::netcdf {
 
 enum class FileOrigin {
   kUnknown,  // The path is no readable NetCDF file.
-  kResult,
+  kResult,  // Of this release, which appends a checksum.
+  kEarlierResult,
   kRelatedFile,  // A restart file, or a result that another program has rewritten.
   kOtherProgram,
 };
-
-// Stores the modification time of a complete file in an extended attribute, so that a later edit in
-// place is recognized. Does nothing on a file system without such attributes.
-void record_modification_time(int descriptor);
 
 FileOrigin read_file_origin(const std::filesystem::path& path);
 

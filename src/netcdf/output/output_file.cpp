@@ -10,7 +10,7 @@
 #include <cstdio>
 #include <tuple>
 
-#include "netcdf/output/file_origin.h"
+#include "netcdf/output/file_checksum.h"
 #include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {
@@ -51,7 +51,7 @@ OutputFile::OutputFile(
     path_ = std::move(target);
   temporary_path_ = add_temporary_suffix(path_);
   if (register_temporary_path) register_temporary_path(temporary_path_);
-  Result<FileDescriptor> descriptor = open_file(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, 0666);
+  Result<FileDescriptor> descriptor = open_file(temporary_path_, O_RDWR | O_CREAT | O_EXCL, 0666);
   if (!descriptor) {
     status_ = descriptor.error();
     return;
@@ -210,8 +210,8 @@ Result<void> OutputFile::close_file() {
   call_library("the metadata", [&] { return nc_close(std::exchange(file_id_, -1)); });
   RETURN_IF_ERROR(status_);
   if (writeback_.valid()) writeback_.get();
+  RETURN_IF_ERROR(append_checksum(descriptor_.get(), path_));
   if (fsync(descriptor_.get()) != 0) return make_errno_error("fsync", path_);
-  record_modification_time(descriptor_.get());
   return {};
 }
 

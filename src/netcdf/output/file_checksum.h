@@ -1,0 +1,18 @@
+// Detects any change to a NetCDF-4 file after parareal has written it. The checksum follows the end
+// address in the HDF5 superblock, so readers ignore it, and it survives a copy.
+#pragma once
+
+#include <filesystem>
+
+#include "common/result.h"
+
+namespace parareal::netcdf {
+
+// `descriptor` is open for reading and writing, and the library has closed the file. `path` is for
+// error messages.
+Result<void> append_checksum(int descriptor, const std::filesystem::path& path);
+
+// False also if the file has no checksum or cannot be read.
+bool has_valid_checksum(const std::filesystem::path& path);
+
+}  // namespace parareal::netcdf
