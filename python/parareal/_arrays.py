@@ -9,6 +9,11 @@ from typing import Any
 
 from parareal.errors import RefusedError
 
+# The attributes that xarray moves to `encoding`, other than those of the packing and the storage.
+_DECODED_ATTRIBUTE_NAMES = frozenset(
+    {"units", "calendar", "grid_mapping", "bounds", "climatology", "cell_measures", "formula_terms"}
+)
+
 
 @contextlib.contextmanager
 def store_input_arrays(job: Mapping[str, object]) -> Iterator[Mapping[str, object]]:
@@ -48,10 +53,24 @@ def _store_entry(name: str, entry: object, path: Path) -> object:
         )
     data = data.copy()
     data[variable].attrs = _unpack_valid_range(data[variable].attrs, data[variable].encoding)
-    # The packing of the array's own file would round values that were changed since.
-    data[variable].encoding = {}
+    data[variable].encoding = _select_encoding(name, data[variable])
     _write_dataset(data, path)
     return keys | {"path": path}
+
+
+def _select_encoding(name: str, array: Any) -> dict[str, Any]:
+    """Omits the packing of the array's own file, which would round values changed since."""
+    encoding = {
+        key: value for key, value in array.encoding.items() if key in _DECODED_ATTRIBUTE_NAMES
+    }
+    if array.dtype.kind not in "mMO":  # timedelta64, datetime64, or objects such as cftime's.
+        return encoding
+    if "units" not in encoding:
+        raise RefusedError(
+            f"model.inputs.{name} has dtype={array.dtype}; expected numbers, or dates or durations "
+            'with encoding["units"]'
+        )
+    return encoding | {"dtype": "float64"}
 
 
 def _write_dataset(dataset: Any, path: Path) -> None:
