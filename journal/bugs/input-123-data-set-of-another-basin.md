@@ -14,7 +14,17 @@ the stored records. A replaced initial temperature and a restart file also compa
 **Rejected.** Storing a hash of the basin and refusing any other. A data set already holds its basin and its keys, so those of 0.5.0 need no other
 path, and forcing that was imported alone stays usable where it is right.
 
-**Cost.** Forcing with missing values and another basin is downloaded once per command. Zeros on land that is smaller than a cell are not seen in
-stored means, so a flux with under 1% of them passes, although its file would need a key.
+**Cost.** Forcing with missing values and another basin is downloaded once per command.
 
 **Test.** `tests/netcdf/test_input_basins.py`, with a seeded test over divisions of the inputs.
+
+## Zeros on land that is smaller than a cell
+
+A cell's mean does not show them, so a flux with under 1% of them passed, although its file needs a key.
+
+**Fix.** An import records the zeros that all its records have (`ZeroPattern`), and a job with other land applies the file's test, `covers_most_land`, to them.
+Test: `test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land`. It costs up to 52 KiB of the description per input.
+
+**Open.** A data set of 0.5.0 has no such record, and no safe fix exists for it: a cell of 15 values of 200 and one 0 has the same stored mean as a cell of 16 values of 187.5.
+Refusing all such data sets would refuse the right ones too. Deleting the data set and importing it again gives it the record.
+A description has 256 KiB, so the record ends after 2,000 runs of equal cells, and the test covers only those cells. A separate blob would have no limit, but a repeated import of a stored data set would then have other content.

@@ -62,7 +62,7 @@ def test_data_set_of_0_5_0_keeps_its_scalar_time(cluster: Cluster, tmp_path: Pat
 
 
 @known_issue("input-123")
-def test_zeros_on_a_small_island_of_a_separate_flux_need_a_key(
+def test_zeros_on_a_small_island_of_a_flux_of_0_5_0_need_a_key(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     dataset = make_dataset(10, **AXES)
@@ -75,7 +75,13 @@ def test_zeros_on_a_small_island_of_a_separate_flux_need_a_key(
     assert "land_value" in read_refusal(cluster, tmp_path, basin | forcing)
     import_inputs(cluster, tmp_path, "island", basin)
     import_inputs(cluster, tmp_path, "flux", forcing)
-    refusal = read_refusal(cluster, tmp_path, {"data_set": ["island", "flux"]})
+    assert "fill value" in read_refusal(cluster, tmp_path, {"data_set": ["island", "flux"]})
+
+    def remove_zero_pattern(description: Table) -> None:
+        del description["report"]["inputs"]["surface_heat_flux"]["zero_pattern"]
+
+    copy_data_set(cluster, "flux", "old_flux", remove_zero_pattern)
+    refusal = read_refusal(cluster, tmp_path, {"data_set": ["island", "old_flux"]})
     assert_promise(refusal, "the island's zero is in the mean of its cell")
 
 

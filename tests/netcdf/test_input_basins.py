@@ -283,3 +283,36 @@ def test_restart_file_accepts_its_only_velocity_component(workspace: Workspace) 
         state = workspace.solve(mark_series(inputs), continue_from=series_restart)
         assert isinstance(state, bytes)
         assert state == workspace.solve(inputs, continue_from=array_restart)
+
+
+@pytest.mark.parametrize("coast_value", [200, np.nan])
+def test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land(
+    workspace: Workspace, coast_value: float
+) -> None:
+    """The island is a sixteenth of a cell. With NaN, a coast also crosses the western cells."""
+    axes = {"lat": np.arange(0.125, 6, 0.25), "lon": np.arange(0.125, 8, 0.25)}
+    dataset = make_dataset(10, **axes)
+    for name, value, point, point_value, units in (
+        ("floor", 1000, (5, 9), np.nan, "m"),
+        ("island_zero", 200, (5, 9), 0, "W/m2"),
+        ("water_zero", 200, (13, 21), 0, "W/m2"),
+    ):
+        values = np.full((24, 32), float(value))
+        values[point] = point_value
+        if np.isnan(coast_value):
+            values[:, 0] = np.nan
+        dataset[name] = (("lat", "lon"), values, {"units": units, "positive": "down"})
+    path = f"island-{coast_value}.nc"
+    dataset.to_netcdf(workspace.directory / path)
+    basin = {"bathymetry": make_input("floor", path=path)}
+    basin_name = workspace.import_inputs(basin)
+
+    def solve_both_jobs(variable: str, **keys: object) -> list[bytes | str]:
+        flux = {"surface_heat_flux": make_input(variable, path=path, **keys)}
+        names = [basin_name, workspace.import_inputs(flux)]
+        return [workspace.solve(basin | flux), workspace.solve({"data_set": names})]
+
+    assert all("fill value" in str(refusal) for refusal in solve_both_jobs("island_zero"))
+    for states in (solve_both_jobs("water_zero"), solve_both_jobs("island_zero", missing_value=[])):
+        assert isinstance(states[0], bytes), states[0]
+        assert states[0] == states[1]

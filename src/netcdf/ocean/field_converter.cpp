@@ -87,11 +87,15 @@ class FieldConverter {
     const LandValueLocator locator(field_.type, grid_, water, *masked, *unmasked,
                                    conversion_.convert(marker), records_);
     if (options.land_value) return locator.restore_water_values();
-    RETURN_IF_ERROR(zeros.check_land(*masked, *unmasked));
+    InputResult<ZeroPattern> zero_pattern = zeros.check_land(*masked, *unmasked);
+    RETURN_IF_ERROR(zero_pattern);
+    zero_pattern_ = *std::move(zero_pattern);
     RETURN_IF_ERROR(zeros.check_neighbours(locator));
     RETURN_IF_ERROR(check_fill_patches(*unmasked, water));
     return unmasked;
   }
+
+  const ZeroPattern& get_zero_pattern() const { return zero_pattern_; }
 
  private:
   bool is_in_kelvins() const { return conversion_.offset < -273; }
@@ -193,6 +197,7 @@ class FieldConverter {
   const TargetGrid& grid_;
   UnitConversion conversion_;
   ValueMask mask_;
+  ZeroPattern zero_pattern_;
 };
 
 // `cdo divc` keeps the attribute `units`, and a second division would remove the flux.
@@ -227,7 +232,8 @@ InputResult<ConvertedRecords> convert_records(const OceanField& field,
   return ConvertedRecords{*std::move(result),
                           field.source.get_variable().get_packing_error() *
                                   std::abs(conversion.multiplier) / conversion.divisor +
-                              std::numeric_limits<float>::epsilon() * max_magnitude};
+                              std::numeric_limits<float>::epsilon() * max_magnitude,
+                          converter.get_zero_pattern()};
 }
 
 }  // namespace parareal::netcdf

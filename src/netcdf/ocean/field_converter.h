@@ -5,13 +5,14 @@
 
 #include "common/result.h"
 #include "netcdf/ocean/record_selection.h"
-#include "netcdf/ocean/water_mask.h"
+#include "netcdf/ocean/zero_pattern.h"
 
 namespace parareal::netcdf {
 
 struct ConvertedRecords {
   RegriddedField field;
-  double precision = 0;  // Bounds the error of packing a value or of rounding it to float.
+  double precision = 0;        // Bounds the error of packing a value or of rounding it to float.
+  ZeroPattern zero_pattern{};  // Common to all records.
 };
 
 // `records` lie in the one file of `field`, and have the same conversion.

@@ -27,6 +27,7 @@ class FieldReader {
   InputResult<ValueSummary> finish() const;
   // Of a bathymetry that was read.
   const std::vector<float>& get_valid_fractions() const { return merger_.get_valid_fractions(); }
+  const ZeroPattern& get_zero_pattern() const { return merger_.get_zero_pattern(); }
 
  private:
   void add_presence(const MergedRecord& record);

@@ -261,6 +261,10 @@ class OceanReader {
     const OceanField& field = input.field;
     json& report = result_.report["inputs"][field.options.name] =
         describe_ocean_input(field, input.plan, *summary);
+    if (series_.is_import && field.type.can_vary_in_time &&
+        field.type.quantity != Quantity::kSpeed && reader.get_zero_pattern().has_zeros()) {
+      report["zero_pattern"] = reader.get_zero_pattern().format_description();
+    }
     // A job that combines data sets checks its dry water with these.
     if (field.type.has_depth || field.options.name == "bathymetry") {
       json& dry_water = report["dry_water"] = json::object();

@@ -23,6 +23,8 @@ class RecordMerger {
   InputResult<MergedRecord> read_record();
   // Of the latest batch.
   const std::vector<float>& get_valid_fractions() const { return batch_.field.valid_fractions; }
+  // Common to the batches so far in which all records have zeros.
+  const ZeroPattern& get_zero_pattern() const { return zero_pattern_; }
 
  private:
   // Removes the first of `remaining_records_`.
@@ -33,6 +35,7 @@ class RecordMerger {
   const size_t record_size_;
   ConvertedRecords batch_;
   size_t batch_offset_ = 0;
+  ZeroPattern zero_pattern_;
 };
 
 }  // namespace parareal::netcdf

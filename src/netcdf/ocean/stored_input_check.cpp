@@ -6,6 +6,7 @@
 #include "netcdf/ocean/dry_volume.h"
 #include "netcdf/ocean/land_constant.h"
 #include "netcdf/ocean/missing_values.h"
+#include "netcdf/ocean/zero_pattern.h"
 #include "ocean_heat/problem/input_fields.h"
 
 namespace parareal::netcdf {
@@ -66,7 +67,11 @@ class StoredInputChecker {
       is_constant = value && std::abs(*value - *constant) <= 1e-9 * std::abs(*constant);
       return is_constant;
     }));
-    if (!is_constant || !constant) return {};
+    if (!is_constant) constant.reset();
+    if (!constant &&
+        ZeroPattern::parse_description(input_.zero_pattern, water_.size()).covers_most_land(water_))
+      constant = 0;
+    if (!constant) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "most values on the job's land are {:.9g} {}, which may be a fill value that "
                       "no missing_value declares",

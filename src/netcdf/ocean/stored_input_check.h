@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <span>
 
@@ -18,6 +19,7 @@ struct StoredInput {
   InputOptions options;
   bool is_dated = false;
   bool has_missing_values = true;
+  nlohmann::json zero_pattern{};  // From ZeroPattern::format_description, or null.
   // Calls its argument with each record until that returns false. It is null for currents, which
   // are stored adjusted, and with a hash of their coast.
   std::function<Result<void>(const std::function<bool(std::span<const double>)>&)> visit_records{};

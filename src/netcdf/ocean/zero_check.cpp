@@ -55,19 +55,16 @@ InputResult<void> ZeroCheck::check_levels() const {
   return {};
 }
 
-InputResult<void> ZeroCheck::check_land(const RegriddedField& masked,
-                                        const RegriddedField& unmasked) const {
+InputResult<ZeroPattern> ZeroCheck::check_land(const RegriddedField& masked,
+                                               const RegriddedField& unmasked) const {
+  ZeroPattern common_pattern;
+  bool is_land_covered = true;
   for (size_t offset = 0; offset < masked.values.size(); offset += water_.size()) {
-    double dry_sum = 0, dry_zero_sum = 0;
-    for (size_t point = 0; point < water_.size(); ++point) {
-      // Fractions of the cell. Its missing values, and then its zeros, lie in its dry part.
-      const double valid = unmasked.valid_fractions[offset + point];
-      const double dry = std::max(0.0, valid - water_[point].wet_fraction);
-      dry_sum += dry;
-      dry_zero_sum += std::min(dry, valid - masked.valid_fractions[offset + point]);
-    }
-    if (2 * dry_zero_sum <= dry_sum) return {};
+    const ZeroPattern pattern(masked, unmasked, offset, water_.size());
+    is_land_covered = is_land_covered && pattern.covers_most_land(water_);
+    common_pattern.intersect_with(pattern);
   }
+  if (!is_land_covered) return common_pattern;
   return request_key(fmt::format("most values on the job's land are {:g}", zero_));
 }
 

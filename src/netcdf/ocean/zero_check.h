@@ -8,7 +8,7 @@
 #include "netcdf/grid/chunked_regrid.h"
 #include "netcdf/ocean/land_value.h"
 #include "netcdf/ocean/record_selection.h"
-#include "netcdf/ocean/water_mask.h"
+#include "netcdf/ocean/zero_pattern.h"
 
 namespace parareal::netcdf {
 
@@ -30,8 +30,10 @@ class ZeroCheck {
   // from all other temperatures of their level.
   InputResult<void> check_levels() const;
   // Fails if most values on the job's land are zeros in every record. `masked` and `unmasked` are
-  // the records on the grid, with and without zero as a missing value.
-  InputResult<void> check_land(const RegriddedField& masked, const RegriddedField& unmasked) const;
+  // the records on the grid, with and without zero as a missing value. Returns the zeros
+  // that all records have.
+  InputResult<ZeroPattern> check_land(const RegriddedField& masked,
+                                      const RegriddedField& unmasked) const;
   // Fails if the zeros of a wet cell lie far from the temperatures around it.
   InputResult<void> check_neighbours(const LandValueLocator& locator) const;
 

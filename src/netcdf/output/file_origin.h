@@ -7,7 +7,7 @@ namespace parareal::netcdf {
 
 enum class FileOrigin {
   kUnknown,  // The path is no readable NetCDF file.
-  kResult,  // Of this release, which appends a checksum.
+  kResult,   // Of this release, which appends a checksum.
   kEarlierResult,
   kRelatedFile,  // A restart file, or a result that another program has rewritten.
   kOtherProgram,

@@ -95,6 +95,7 @@ netcdf::StoredInput parse_stored_input(const netcdf::OceanFieldType& type, const
   }
   input.is_dated = get_text("/records/kind") == "dated";
   input.has_missing_values = report.value(json::json_pointer("/values/missing_count"), json()) != 0;
+  input.zero_pattern = report.value("zero_pattern", json());
   return input;
 }
 
