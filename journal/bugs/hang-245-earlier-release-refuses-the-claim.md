@@ -8,3 +8,5 @@
 
 **Kept, as a cost.** With the prefix in another object, 0.5.0 would accept the claim and shorten the result, which is the loss that was fixed. The error is explicit, and its advice works: once the data set is moved, the run is delivered anew.
 The changelog says so. There is no test, since it needs the earlier programs.
+
+**It can only be changed in 0.5.0.** The refusal is a comparison in that release's program. This release can only choose the claim's bytes: with those of 0.5.0, that release replaces the metadata by its shorter prefix, and with any others it refuses.

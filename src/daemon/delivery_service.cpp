@@ -16,6 +16,8 @@ namespace {
 
 // Of each store, so that an outage of one does not delay the others.
 constexpr int kMaxAttemptCount = 2;
+// With this many attempts, each of which holds up to 32 MiB, a store gets only one.
+constexpr int kMaxTotalAttemptCount = 4;
 // These three are in heartbeat intervals. The end of a run starts an attempt at once.
 constexpr int kAttemptPeriod = 3;
 constexpr int kInactivityTimeout = 20;
@@ -115,15 +117,19 @@ void DeliveryService::update_entries(const pb::ClientResponse& assignments) {
 
 void DeliveryService::start_due_attempts() {
   std::map<std::string, int> attempt_counts;
+  int total_count = 0;
   std::multimap<Clock::time_point, std::string> due_run_ids;
   for (const auto& [run_id, entry] : entries_) {
     attempt_counts[entry.store_name] += entry.is_busy;
+    total_count += entry.is_busy;
     if (entry.is_assigned && !entry.is_busy && entry.due_time <= Clock::now())
       due_run_ids.emplace(entry.due_time, run_id);
   }
   for (const std::string& run_id : std::views::values(due_run_ids)) {
     Entry& entry = entries_.at(run_id);
-    if (attempt_counts[entry.store_name]++ >= kMaxAttemptCount) continue;
+    const int limit = total_count < kMaxTotalAttemptCount ? kMaxAttemptCount : 1;
+    if (attempt_counts[entry.store_name]++ >= limit) continue;
+    ++total_count;
     entry.is_busy = true;
     pb::ClientRequest request;
     request.mutable_get_run()->set_run_id(run_id);
@@ -148,11 +154,19 @@ void DeliveryService::handle_run(const std::string& run_id, const pb::ClientResp
        run.delivery().error() != entry.progress.error()))
     backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
   // A busy entry is not erased.
-  ancestors_.add_ancestor_failure(run, [this, &entry](const Result<pb::RunStatus>& result) {
-    const bool is_outdated =
-        result && (result->state() != pb::RUN_STATE_RUNNING ||
-                   count_deliverable_slices(*result) > entry.progress.slice_count() ||
-                   result->disproving_failure_code() != entry.disproving_failure_code);
+  ancestors_.add_ancestor_failure(run, [this, run_id, &entry](const Result<pb::RunStatus>& result) {
+    if (!result) {
+      set_error(run_id, entry,
+                "the error bounds depend on an earlier run, whose status is unavailable: " +
+                    result.error().message);
+      backend_.send_request(make_report(run_id, entry), [](const pb::ClientResponse&) {});
+      return release_entry(entry);
+    }
+    // Only a successful attempt clears an error.
+    const bool is_outdated = result->state() != pb::RUN_STATE_RUNNING ||
+                             count_deliverable_slices(*result) > entry.progress.slice_count() ||
+                             result->disproving_failure_code() != entry.disproving_failure_code ||
+                             !entry.progress.error().empty();
     is_outdated ? start_thread(entry, *result) : release_entry(entry);
   });
 }

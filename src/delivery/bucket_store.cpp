@@ -184,14 +184,15 @@ class BucketStore final : public ObjectStore {
                                    int64_t size_bytes, const StreamReader& read_bytes) {
     std::string parts;
     int part_count = 0;
-    RETURN_IF_ERROR(read_parts(size_bytes, read_bytes, [&](std::string_view part) -> Result<void> {
-      const Result<Response> response = send_request(
-          "PUT", key, part, "", fmt::format("?partNumber={}&{}", ++part_count, id_parameter));
-      RETURN_IF_ERROR(response);
-      parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part_count,
-                           response->etag);
-      return {};
-    }));
+    RETURN_IF_ERROR(read_parts(
+        size_bytes, kStreamPartSizeBytes, read_bytes, [&](std::string_view part) -> Result<void> {
+          const Result<Response> response = send_request(
+              "PUT", key, part, "", fmt::format("?partNumber={}&{}", ++part_count, id_parameter));
+          RETURN_IF_ERROR(response);
+          parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>",
+                               part_count, response->etag);
+          return {};
+        }));
     const Result<Response> response = send_request(
         "POST", key, "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>", "",
         "?" + id_parameter);

@@ -10,7 +10,7 @@ namespace parareal {
 namespace {
 
 constexpr int kQueryThreadCount = 16;
-// A directory reads each object, in parts of up to kStreamPartSizeBytes.
+// A directory reads each object.
 constexpr int kLargeQueryThreadCount = 2;
 constexpr int64_t kMaxSmallObjectSizeBytes = int64_t{1} << 20;
 

@@ -5,12 +5,44 @@
 #include <array>
 
 namespace parareal {
+namespace {
 
-Result<void> read_parts(int64_t size_bytes, const StreamReader& read_bytes,
+constexpr int64_t kHashBufferSizeBytes = int64_t{1} << 20;
+
+class Md5Builder {
+ public:
+  Md5Builder() {
+    // A new library context reads no configuration file, which could disable MD5.
+    static const EVP_MD* const algorithm = EVP_MD_fetch(OSSL_LIB_CTX_new(), "MD5", nullptr);
+    check_status(EVP_DigestInit_ex(context_.get(), algorithm, nullptr));
+  }
+
+  void append_bytes(std::string_view bytes) {
+    check_status(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()));
+  }
+
+  std::string finish_digest() {
+    std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+    unsigned size_bytes = 0;
+    check_status(EVP_DigestFinal_ex(context_.get(), digest.data(), &size_bytes));
+    return {digest.begin(), digest.begin() + size_bytes};
+  }
+
+ private:
+  static void check_status(int status) {
+    CHECK(status == 1, "OpenSSL returned {} for MD5", status);
+  }
+
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+};
+
+}  // namespace
+
+Result<void> read_parts(int64_t size_bytes, int64_t part_size_bytes, const StreamReader& read_bytes,
                         const std::function<Result<void>(std::string_view)>& write_part) {
   std::string part;
   do {
-    part.resize(std::min(size_bytes, kStreamPartSizeBytes));
+    part.resize(std::min(size_bytes, part_size_bytes));
     RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(part))));
     RETURN_IF_ERROR(write_part(part));
     size_bytes -= std::ssize(part);
@@ -26,14 +58,9 @@ StreamReader make_content_reader(std::string_view content) {
 }
 
 std::string compute_md5(std::string_view content) {
-  // A new library context reads no configuration file, which could disable MD5.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(OSSL_LIB_CTX_new(), "MD5", nullptr);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  unsigned size_bytes = 0;
-  const int status =
-      EVP_Digest(content.data(), content.size(), digest.data(), &size_bytes, algorithm, nullptr);
-  CHECK(status == 1, "EVP_Digest returned {} for MD5", status);
-  return {digest.begin(), digest.begin() + size_bytes};
+  Md5Builder builder;
+  builder.append_bytes(content);
+  return builder.finish_digest();
 }
 
 std::string compute_content_version(std::string_view content) {
@@ -43,11 +70,17 @@ std::string compute_content_version(std::string_view content) {
 Result<std::string> compute_stream_version(int64_t size_bytes, const StreamReader& read_bytes) {
   std::string part_digests;
   int part_count = 0;
-  RETURN_IF_ERROR(read_parts(size_bytes, read_bytes, [&](std::string_view part) {
-    part_digests += compute_md5(part);
+  do {
+    Md5Builder builder;
+    RETURN_IF_ERROR(read_parts(std::min(size_bytes, kStreamPartSizeBytes), kHashBufferSizeBytes,
+                               read_bytes, [&](std::string_view bytes) {
+                                 builder.append_bytes(bytes);
+                                 return Result<void>();
+                               }));
+    part_digests += builder.finish_digest();
     ++part_count;
-    return Result<void>();
-  }));
+    size_bytes -= kStreamPartSizeBytes;
+  } while (size_bytes > 0);
   if (part_count == 1) return '"' + format_hex(part_digests) + '"';
   return fmt::format("\"{}-{}\"", format_hex(compute_md5(part_digests)), part_count);
 }

@@ -53,8 +53,8 @@ class ObjectStore {
 inline constexpr int64_t kStreamPartSizeBytes = int64_t{16} << 20;
 
 // Passes consecutive parts of the stream to `write_part`: at least one, and each but the last of
-// kStreamPartSizeBytes.
-Result<void> read_parts(int64_t size_bytes, const StreamReader& read_bytes,
+// `part_size_bytes`.
+Result<void> read_parts(int64_t size_bytes, int64_t part_size_bytes, const StreamReader& read_bytes,
                         const std::function<Result<void>(std::string_view)>& write_part);
 // `content` must outlive the reader.
 StreamReader make_content_reader(std::string_view content);

@@ -10,6 +10,12 @@
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
+namespace {
+
+// Smaller states are read in parallel batches, which need several times their size.
+bool is_streamed_size(int64_t size_bytes) { return size_bytes > int64_t{1} << 20; }
+
+}  // namespace
 
 RunDelivery::RunDelivery(std::shared_ptr<ObjectStore> store, const pb::RunStatus& run,
                          bool keeps_partial_mean)
@@ -111,9 +117,11 @@ Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
                                          const ArrayOpener& open_array) const {
   if (!job_.has_model_description())
     return make_error(ErrorCode::kDataLoss, "run_id={} has no description of its model", run_id_);
-  const bool is_large = is_large_blob(job_.problem().state_size_bytes());
+  const bool has_states = delivery.series == ResultSeries::kStates;
+  const auto is_deferred = has_states ? is_streamed_size : is_large_blob;
+  const bool is_large = is_deferred(job_.problem().state_size_bytes());
   Result<ModelDescription> model =
-      is_large ? open_model_description(job_.model_description(), open_array)
+      is_large ? open_model_description(job_.model_description(), open_array, is_deferred)
                : decode_model_description(job_.model_description(), read_array,
                                           /*includes_initial_state=*/false);
   RETURN_IF_ERROR(model);
@@ -135,7 +143,7 @@ Result<void> RunDelivery::publish_series(SeriesDelivery& delivery,
     return writer.append_record(record);
   };
   Result<void> outcome =
-      is_large && delivery.series == ResultSeries::kStates
+      is_large && has_states
           ? stream_states(certificates, open_array, writer, records)
           : delivery.reader.read_records(
                 certificates, records.empty() ? -1 : records.back().summary.period.end_step_index,

@@ -199,6 +199,77 @@ TEST_F(RunDeliveryTest, RestoredRunLeavesALongerResultUnchanged) {
   }
 }
 
+TEST_F(RunDeliveryTest, RestoredRunExtendsTheResultOfAnOriginalThatIsPausedAtAnyRequest) {
+  define_run(25, 1);
+  const Files expected = deliver_whole_run(create_store_directory());
+  int extension_count = 0;
+  for (int pause_index = 0;; ++pause_index) {
+    const fs::path directory = create_store_directory();
+    const fs::path path = directory / *fs::path(expected.begin()->first).begin();
+    const auto read_json = [&](const std::string& name) {
+      return nlohmann::json::parse(*read_file(path / name, 1 << 20));
+    };
+    const auto deliver_restored_run = [&] {
+      const bool has_announced_all = read_json(".parareal")["slice_count"] == kSliceCount;
+      const bool has_later_shape = read_json("time/.zarray")["shape"][0] > 2;
+      RunDelivery delivery(open_directory_store(directory), run_, true);
+      const bool is_delivered = publish_prefix(delivery, 6, pb::RUN_STATE_CANCELLED) ||
+                                publish_prefix(delivery, 6, pb::RUN_STATE_CANCELLED);
+      ASSERT_TRUE(is_delivered || has_later_shape);
+      if (!is_delivered) return;
+      extension_count += has_announced_all && !has_later_shape;
+      EXPECT_GE(read_json(".zattrs")["accepted_count"], 6);
+      for (const nlohmann::json metadata = read_json(".zmetadata");
+           const auto& [key, document] : metadata["metadata"].items()) {
+        EXPECT_EQ(read_json(key), document) << key;
+      }
+    };
+    int request_count = std::numeric_limits<int>::min();
+    std::mutex mutex;
+    const auto pause_writer = [&]() -> Result<void> {
+      const std::scoped_lock lock(mutex);
+      if (request_count++ == pause_index) deliver_restored_run();
+      return {};
+    };
+    RunDelivery delivery(std::make_shared<InterceptedStore>(directory, pause_writer), run_, true);
+    ASSERT_TRUE(publish_prefix(delivery, 3));
+    request_count = 0;
+    SCOPED_TRACE(pause_index);
+    ASSERT_TRUE(publish_prefix(delivery, kSliceCount) || publish_prefix(delivery, kSliceCount) ||
+                publish_prefix(delivery, kSliceCount));
+    ASSERT_EQ(hash_files(directory), expected);
+    if (request_count <= pause_index) break;
+  }
+  EXPECT_GT(extension_count, 0);
+}
+
+TEST_F(RunDeliveryTest, RestoredRunThatIsPausedAtAnyRequestDoesNotShortenTheResult) {
+  define_run(25, 1);
+  const Files expected = deliver_whole_run(create_store_directory());
+  for (int pause_index = 0;; ++pause_index) {
+    const fs::path directory = create_store_directory();
+    RunDelivery original(open_directory_store(directory), run_, true);
+    ASSERT_TRUE(publish_prefix(original, 3));
+    ResultClaim claim(open_directory_store(directory), *fs::path(expected.begin()->first).begin(),
+                      run_);
+    ASSERT_TRUE(claim.acquire({}) && claim.announce_prefix({kSliceCount, true}));
+    int request_count = 0;
+    std::mutex mutex;
+    const auto pause_writer = [&]() -> Result<void> {
+      const std::scoped_lock lock(mutex);
+      if (request_count++ == pause_index) deliver_whole_run(directory);
+      return {};
+    };
+    RunDelivery delivery(std::make_shared<InterceptedStore>(directory, pause_writer), run_, true);
+    const Result<void> outcome = publish_prefix(delivery, 6, pb::RUN_STATE_CANCELLED);
+    if (request_count <= pause_index) {
+      EXPECT_TRUE(outcome);
+      break;
+    }
+    ASSERT_EQ(hash_files(directory), expected) << "pause_index=" << pause_index;
+  }
+}
+
 TEST_F(RunDeliveryTest, FailureWithdrawsTheBoundsThatItDisproves) {
   define_run(25, 1);
   const fs::path directory = create_store_directory();

@@ -23,7 +23,8 @@ class StoredDataSet final : public ZarrDestination {
 
   // From now on, write_metadata succeeds only after the store has confirmed every object again.
   void require_confirmation() { requires_confirmation_ = true; }
-  // While set, write_metadata replaces nothing, and requires the store to have at least `prefix`.
+  // While set, write_metadata replaces only objects whose content is shorter, and only if the store
+  // has less than `prefix`, which is that of the written objects.
   void set_covered_prefix(std::optional<ResultPrefix> prefix) { covered_prefix_ = prefix; }
   int64_t get_size_bytes() const { return chunks_.get_size_bytes() + metadata_size_bytes_; }
   size_t get_stored_record_count() const { return stored_record_count_; }
@@ -37,7 +38,8 @@ class StoredDataSet final : public ZarrDestination {
 
  private:
   std::string get_full_key(const std::string& key) const { return key_ + "/" + key; }
-  Result<void> check_covered_prefix(const ResultPrefix& prefix) const;
+  Result<void> extend_objects(const std::vector<ZarrObject>& objects,
+                              const ResultPrefix& prefix) const;
   Result<void> replace_objects(const std::vector<ZarrObject>& objects);
   // Fails with kConflict if a version has changed.
   Result<void> refresh_versions(const std::vector<ZarrObject>& objects);

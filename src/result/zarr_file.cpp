@@ -4,6 +4,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -17,12 +18,17 @@ using nlohmann::json;
 
 // Of a variable without define_record_storage. Opening a data set reads every chunk of `time`.
 constexpr size_t kChunkRecordCount = 1024;
-// Chunks are compressed and written in parallel once they reach one of these limits.
+// Chunks are compressed and written in parallel once they reach one of these limits. All open
+// files of the process share the first.
 constexpr size_t kMaxBatchSizeBytes = size_t{48} << 20;
 constexpr size_t kMaxBatchChunkCount = 256;
 constexpr int kWriterThreadCount = 8;
 // Of the chunks into which a large record is divided.
 constexpr size_t kMaxDividedChunkValueCount = size_t{1} << 20;
+// Of the ranges in which an undivided chunk is read from a stream.
+constexpr size_t kStreamRangeValueCount = size_t{1} << 17;
+
+std::atomic<size_t> open_file_count = 0;
 
 template <typename Value>
 std::string encode_values(std::span<const double> values) {
@@ -114,7 +120,10 @@ struct Variable {
 class ZarrFile final : public ArrayFile {
  public:
   explicit ZarrFile(std::shared_ptr<ZarrDestination> destination)
-      : destination_(std::move(destination)) {}
+      : destination_(std::move(destination)) {
+    ++open_file_count;
+  }
+  ~ZarrFile() override { --open_file_count; }
 
   const Result<void>& get_status() const override { return status_; }
 
@@ -184,12 +193,12 @@ class ZarrFile final : public ArrayFile {
   }
 
   Result<void> write_stream(int variable, std::optional<size_t> record_index,
-                            std::span<const int64_t> shape,
+                            std::span<const int64_t> /*shape*/,
                             const ValueReader& read_values) override {
-    if (!variables_[variable].is_divided)
-      return ArrayFile::write_stream(variable, record_index, shape, read_values);
     if (record_index) record_count_ = std::max(record_count_, *record_index + 1);
-    write_divided_chunks(variable, record_index.value_or(0), read_values);
+    variables_[variable].is_divided
+        ? write_divided_chunks(variable, record_index.value_or(0), read_values)
+        : write_undivided_chunk(variable, record_index.value_or(0), read_values);
     return status_;
   }
 
@@ -235,6 +244,21 @@ class ZarrFile final : public ArrayFile {
                          });
   }
 
+  // Holds only one range of the values beside the chunk.
+  void write_undivided_chunk(int variable_index, size_t record_index,
+                             const ValueReader& read_values) {
+    const Variable& variable = variables_[variable_index];
+    const size_t value_count = multiply_extents(variable.chunk_shape);
+    ZarrObject chunk = variable.encode_chunk(record_index, {});
+    chunk.content.reserve(value_count * variable.encoding->value_size_bytes);
+    for (size_t index = 0; index < value_count && status_; index += kStreamRangeValueCount) {
+      std::vector<double> values(std::min(value_count - index, kStreamRangeValueCount));
+      status_ = read_values(static_cast<int64_t>(index), values);
+      chunk.content += variable.encoding->encode(values);
+    }
+    add_chunk(variable_index, std::move(chunk));
+  }
+
   void write_divided_chunks(int variable_index, size_t record_index,
                             const ValueReader& read_values) {
     const Variable& variable = variables_[variable_index];
@@ -265,8 +289,11 @@ class ZarrFile final : public ArrayFile {
   void add_chunk(int variable, ZarrObject chunk) {
     if (!status_) return;
     batch_.push_back({variable, std::move(chunk)});
-    batch_size_bytes_ += batch_.back().object.content.size();
-    if (batch_size_bytes_ >= kMaxBatchSizeBytes || batch_.size() == kMaxBatchChunkCount)
+    const size_t size_bytes = batch_.back().object.content.size();
+    batch_size_bytes_ += size_bytes;
+    // The next chunk probably has the same size.
+    if (batch_size_bytes_ + size_bytes > kMaxBatchSizeBytes / open_file_count ||
+        batch_.size() == kMaxBatchChunkCount)
       write_batch();
   }
 

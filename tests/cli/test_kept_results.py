@@ -208,7 +208,9 @@ def test_derived_name_replaces_a_copy_only_if_its_bytes_are_unchanged(client, ma
 
 
 def test_derived_name_keeps_backups_of_results_of_0_5_0(client, make_job, tmp_path):
-    job_path = make_job(**TINY_JOB, name="basin", output={"means": 20, "sampling": 10, "snapshots": 20})
+    job_path = make_job(
+        **TINY_JOB, name="basin", output={"means": 20, "sampling": 10, "snapshots": 20}
+    )
     arguments = ["run", job_path, "--in-process", "--output", tmp_path]
     client.run(*arguments)
     paths = list(tmp_path.glob("basin*.nc"))

@@ -5,14 +5,12 @@ from pathlib import Path
 
 from support.harness import Cluster
 from support.large_states import MIB, read_memory_bytes
-from support.scenarios import assert_promise, known_issue
 
 # The brief's state of 16 MB, without means or snapshots.
 JOB = {"steps": 6, "slices": 6, "tolerance": 0, "model": {"grid": [200, 200, 50]}}
 STORE_NAMES = ("archive", "scratch")
 
 
-@known_issue("promise-402", is_race=True)
 def test_delivery_of_states_stays_within_the_memory_limit(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -28,4 +26,4 @@ def test_delivery_of_states_stays_within_the_memory_limit(
     directory.mkdir()
     cluster.run("wait", "--delivered", *run_ids)
     peak_bytes = read_memory_bytes(cluster.nodes[0]["pid"], "VmHWM")
-    assert_promise(peak_bytes < 256 * MIB, f"peak_mib={peak_bytes // MIB}")
+    assert peak_bytes < 256 * MIB

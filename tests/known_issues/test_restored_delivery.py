@@ -1,4 +1,4 @@
-"""The delivery of a restored run whose original has announced slices that it never wrote."""
+"""The delivery of a restored run whose original has stopped within an update of the metadata."""
 
 import json
 
@@ -15,12 +15,12 @@ def test_restored_run_that_is_cancelled_is_delivered(start_cluster, tmp_path):
         cluster = configure_stores(start_cluster(3), archive=bucket.store)
 
         def refuse_upload(request):
-            is_refused = request.method == "PUT" and not request.key.endswith("/.parareal")
+            is_refused = request.method == "PUT" and request.key.endswith("/.zmetadata")
             return (403, b"<Error><Code>QuotaExceeded</Code></Error>") if is_refused else None
 
-        def read_announced_count():
-            claims = [text for key, text in list(bucket.objects.items()) if ".parareal" in key]
-            return json.loads(claims[0]).get("slice_count", 0) if claims else 0
+        def read_attribute_count():
+            texts = [text for key, text in list(bucket.objects.items()) if "zarr/.zattrs" in key]
+            return json.loads(texts[0])["accepted_count"] if texts else 0
 
         bucket.intercept_request = refuse_upload
         run_id = cluster.submit(write_job(tmp_path / "job.toml", **PACED_JOB, deliver_to="archive"))
@@ -31,7 +31,7 @@ def test_restored_run_that_is_cancelled_is_delivered(start_cluster, tmp_path):
         cluster.start_nodes()
         cluster.run("release", run_id)
         cluster.wait_for_slices(run_id, saved_count + 5)
-        wait_until(lambda: read_announced_count() >= saved_count + 5)
+        wait_until(lambda: read_attribute_count() >= saved_count + 5)
         cluster.stop_nodes()
         bucket.intercept_request = lambda _: None
         for index, backup in enumerate(backups):

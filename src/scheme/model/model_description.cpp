@@ -62,7 +62,8 @@ class FieldValues {
 };
 
 Result<ModelDescription> decode_fields(const pb::ModelDescription& description,
-                                       const ArrayOpener& open_array, bool defers_large_fields) {
+                                       const ArrayOpener& open_array,
+                                       bool (*is_deferred)(int64_t)) {
   const Result<FieldValues> source = FieldValues::open(description, open_array);
   RETURN_IF_ERROR(source);
   ModelDescription model{description.step_duration_s(),
@@ -84,7 +85,7 @@ Result<ModelDescription> decode_fields(const pb::ModelDescription& description,
                             entry.variable_name(),
                             entry.is_derived()});
     ModelField& field = model.fields.back();
-    if (defers_large_fields && is_large_blob(entry.value_count() * int64_t{sizeof(double)}) &&
+    if (is_deferred(entry.value_count() * int64_t{sizeof(double)}) &&
         (field.role == PARAREAL_FIELD_MASK || field.role == PARAREAL_FIELD_INTEGRAL)) {
       field.read_values = [source = *source, offset](int64_t first_index,
                                                      std::span<double> values) {
@@ -155,7 +156,7 @@ Result<ModelDescription> decode_model_description(const pb::ModelDescription& de
     });
   };
   Result<ModelDescription> model =
-      decode_fields(description, open_array, /*defers_large_fields=*/false);
+      decode_fields(description, open_array, /*is_deferred=*/[](int64_t) { return false; });
   RETURN_IF_ERROR(model);
   if (!includes_initial_state || !description.has_initial_state()) return model;
   Result<std::vector<double>> state = read_array(description.initial_state());
@@ -165,8 +166,9 @@ Result<ModelDescription> decode_model_description(const pb::ModelDescription& de
 }
 
 Result<ModelDescription> open_model_description(const pb::ModelDescription& description,
-                                                const ArrayOpener& open_array) {
-  return decode_fields(description, open_array, /*defers_large_fields=*/true);
+                                                const ArrayOpener& open_array,
+                                                bool (*is_deferred)(int64_t)) {
+  return decode_fields(description, open_array, is_deferred);
 }
 
 }  // namespace parareal

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "common/large_blob.h"
 #include "scheme/model/model_instance.h"
 
 namespace parareal {
@@ -32,9 +33,11 @@ Result<ModelDescription> decode_model_description(const pb::ModelDescription& de
                                                   const ArrayReader& read_array,
                                                   bool includes_initial_state);
 
-// As decode_model_description, without the initial state. It reads no large mask or integral.
+// As decode_model_description, without the initial state. It reads no mask or integral for whose
+// size in bytes `is_deferred` is true.
 using ArrayOpener = std::function<Result<ValueReader>(const pb::Blob&)>;
 Result<ModelDescription> open_model_description(const pb::ModelDescription& description,
-                                                const ArrayOpener& open_array);
+                                                const ArrayOpener& open_array,
+                                                bool (*is_deferred)(int64_t) = is_large_blob);
 
 }  // namespace parareal
