@@ -291,9 +291,9 @@ def test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land(
 ) -> None:
     """The island is a sixteenth of a cell. With NaN, a coast also crosses the western cells."""
     axes = {"lat": np.arange(0.125, 6, 0.25), "lon": np.arange(0.125, 8, 0.25)}
-    dataset = make_dataset(10, **axes)
+    dataset = make_dataset(10, depth=[5.0, 20, 50], **axes)
     for name, value, point, point_value, units in (
-        ("floor", 1000, (5, 9), np.nan, "m"),
+        ("floor", 60, (5, 9), np.nan, "m"),
         ("island_zero", 200, (5, 9), 0, "W/m2"),
         ("water_zero", 200, (13, 21), 0, "W/m2"),
     ):
@@ -304,7 +304,7 @@ def test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land(
         dataset[name] = (("lat", "lon"), values, {"units": units, "positive": "down"})
     path = f"island-{coast_value}.nc"
     dataset.to_netcdf(workspace.directory / path)
-    basin = {"bathymetry": make_input("floor", path=path)}
+    basin = {name: table | {"path": path} for name, table in BASIN.items()}
     basin_name = workspace.import_inputs(basin)
 
     def solve_both_jobs(variable: str, **keys: object) -> list[bytes | str]:
