@@ -6,7 +6,16 @@
 
 **Cause.** The node's libraries write the copy, and they are no part of the problem.
 
-**Still open.** These were considered:
+**Fix.** A problem with the model version `command-3` gets its copy from `Hdf5Encoder`, which writes the file format itself. The library only reads the source's objects and stored chunks.
+The copy has HDF5 1.8's structures: compact links and attributes, a fractal heap if an attribute exceeds 64 KiB, version 1 B-trees of chunks, and a constant `_NCProperties`.
+It keeps the attributes that NetCDF hides, so it needs no knowledge of NetCDF's conventions. Classic files have one specified layout, and are copied as before.
+
+**Checked.** HDF5 2.2.0 with NetCDF 4.10.1, and HDF5 1.10.8 with NetCDF 4.9.0, read the copies of the test's files, and append to them, as they do with the sources.
+
+**Cost.** About 1,000 lines. The library's encoder stays for the versions `command` and `command-2`, whose stored bytes cannot change; a host with other libraries gives an explicit error when it recomputes them.
+A variable of strings loses its compression, which covered only the references to its strings.
+
+**Rejected.**
 
 | Fix | Why not |
 |---|---|
@@ -14,6 +23,5 @@
 | The versions as a part of the CPU class | No submission knows whether a model writes NetCDF-4. Every command run, and its chain, would wait for good after an upgrade of the nodes' system, and a mixed fleet would be split. |
 | Overwriting the stamps in the model's own file | A stamp of another length moves the later objects. |
 | The libraries of the bundle | A static program has none, and they need the bundle's libc. |
-| An encoder of HDF5 in parareal, or linking fixed versions | Either removes the dependence, and is the fix to try. It needs a new `model_version`. |
 
-**Test.** `test_rewritten_output_does_not_depend_on_the_library_versions`, an expected failure.
+**Tests.** `tests/models/test_netcdf4_copies.py`, which also fixes the digest of one copy, and `CanonicalFileTest.OnlyEarlierModelVersionsUseTheLibraryEncoder`.

@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "netcdf_library/lazy_library.h"
 #include "restart/chunk_copy.h"
+#include "restart/hdf5_copy.h"
 #include "restart/hdf5_file.h"
 #include "restart/netcdf_file.h"
 
@@ -39,8 +40,21 @@ class FileCopier {
            });
   }
 
+  // Returns whether the copy has all objects of the source.
+  Result<bool> write_copy(const std::filesystem::path& path) {
+    if (is_hdf5() && !file_.uses_library_encoder && !file_.converts_hdf5) {
+      const Result<bool> is_written = write_hdf5_copy(
+          file_, path, [this](const std::string& name) { return is_volatile(name); });
+      if (!is_written || !*is_written) return is_written;
+    } else {
+      RETURN_IF_ERROR(write_library_copy(path));
+    }
+    return is_copy_complete(path);
+  }
+
+ private:
   // Compression takes 15 times as long as a plain copy, so stored chunks are reused if possible.
-  Result<void> write_copy(const std::filesystem::path& path) {
+  Result<void> write_library_copy(const std::filesystem::path& path) {
     std::vector<std::string> chunked_names;
     for (const NetcdfVariable& variable : source_.get_variables()) {
       if (variable.type != NC_STRING && !variable.chunk_shape.empty())
@@ -73,7 +87,6 @@ class FileCopier {
     });
   }
 
- private:
   static std::vector<unsigned> list_filter_ids(const NetcdfVariable& variable) {
     size_t count = 0;
     nc_inq_var_filter_ids(variable.group_id, variable.id, &count, nullptr);
@@ -242,8 +255,7 @@ Result<void> canonicalize_file(const LaunchFile& file,
   const std::filesystem::path copy_path =
       add_temporary_suffix(std::filesystem::canonical(file.path, error));
   const Result<void> status = [&]() -> Result<void> {
-    RETURN_IF_ERROR(copier.write_copy(copy_path));
-    const Result<bool> is_complete = copier.is_copy_complete(copy_path);
+    const Result<bool> is_complete = copier.write_copy(copy_path);
     RETURN_IF_ERROR(is_complete);
     if (!*is_complete || std::rename(copy_path.c_str(), file.path.c_str()) == 0) return {};
     return make_errno_error("replace", file.path);

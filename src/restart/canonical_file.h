@@ -11,10 +11,10 @@ namespace parareal::restart {
 
 // Replaces a NetCDF file by a copy in the same format without the attributes, of any group or
 // variable, that `volatile_attributes` names or that usually hold stamps, such as `history`. The
-// copy's bytes depend only on the remaining content and, for NetCDF-4, on the versions of the
-// libraries. Leaves other files unchanged, and those whose copy would lack an object.
-// Needs disk space for the copy beside the file, and
-// memory for a few blocks of values. Fails with kModelFailure if the file is invalid.
+// copy's bytes depend only on the remaining content, unless `file.uses_library_encoder` is set.
+// Leaves other files unchanged, and those whose copy would lack an object. Needs disk space for the
+// copy beside the file, and memory for a few blocks of values. Fails with kModelFailure if the file
+// is invalid.
 Result<void> canonicalize_file(const LaunchFile& file,
                                std::span<const std::string> volatile_attributes);
 

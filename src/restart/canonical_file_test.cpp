@@ -88,6 +88,18 @@ TEST_F(CanonicalFileTest, KeepsGroupsStringsAndCompression) {
   EXPECT_TRUE(read_canonical_content(other) == bytes);
 }
 
+TEST_F(CanonicalFileTest, OnlyEarlierModelVersionsUseTheLibraryEncoder) {
+  LaunchFile file = write_grouped_file(get_path("a"), "9:59");
+  LaunchFile other = write_grouped_file(get_path("b"), "10:00:00 tomorrow");
+  file.uses_library_encoder = other.uses_library_encoder = true;
+  const std::string bytes = read_canonical_content(file);
+  EXPECT_NE(bytes.find("hdf5="), std::string::npos);
+  EXPECT_TRUE(read_canonical_content(other) == bytes);
+  other.uses_library_encoder = false;
+  EXPECT_EQ(read_canonical_content(other).find("hdf5="), std::string::npos);
+  EXPECT_EQ(*compare_states({&file, 1}, {&other, 1}, {}), "");
+}
+
 // HDF5 stores such a variable under another name than the dimension's.
 TEST_F(CanonicalFileTest, KeepsAVariableThatHasTheNameOfAnotherDimension) {
   const LaunchFile file{"a", get_path("a")};
@@ -201,18 +213,25 @@ TEST_F(CanonicalFileTest, LeavesAFileUnchangedWhoseCopyWouldLackAnObject) {
       [](hid_t root) { H5Lcreate_hard(root, "/", root, "cycle", H5P_DEFAULT, H5P_DEFAULT); },
   };
   for (const std::function<void(hid_t)>& add_object : additions) {
-    const LaunchFile file = write_series_file(
+    LaunchFile file = write_series_file(
         get_path("a"), {{1}, {2}, 0, {{"history", "Friday"}}, std::nullopt, NC_NETCDF4});
     const hid_t root = H5Fopen(file.path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT);
     add_object(root);
     H5Fclose(root);
     const std::string bytes = read_content(file);
-    EXPECT_TRUE(read_canonical_content(file) == bytes) << &add_object - additions;
+    const ptrdiff_t index = &add_object - additions;
+    file.uses_library_encoder = true;
+    EXPECT_TRUE(read_canonical_content(file) == bytes) << index;
+    // Only NetCDF hides the attribute NAME.
+    file.uses_library_encoder = false;
+    const std::string copy = read_canonical_content(file);
+    EXPECT_EQ(copy == bytes, index != 3) << index;
+    EXPECT_EQ(copy.find("Friday") == std::string::npos, index == 3) << index;
   }
 }
 
 TEST_F(CanonicalFileTest, ReportsAFailedWriteInsteadOfChoosingAnotherLayout) {
-  const LaunchFile file = write_grouped_file(get_path("a"), "9:59");
+  LaunchFile file = write_grouped_file(get_path("a"), "9:59");
   const auto copy_with_one_failed_write = [&] {
     static rlimit original_limit;
     getrlimit(RLIMIT_FSIZE, &original_limit);
@@ -221,8 +240,11 @@ TEST_F(CanonicalFileTest, ReportsAFailedWriteInsteadOfChoosingAnotherLayout) {
     setrlimit(RLIMIT_FSIZE, &limit);
     std::_Exit(canonicalize_file(file, {}) ? 0 : 1);
   };
-  // HDF5 does not recover from it.
-  EXPECT_EXIT(copy_with_one_failed_write(), testing::ExitedWithCode(1), "");
+  for (const bool uses_library_encoder : {false, true}) {
+    file.uses_library_encoder = uses_library_encoder;
+    // HDF5 does not recover from it.
+    EXPECT_EXIT(copy_with_one_failed_write(), testing::ExitedWithCode(1), "");
+  }
 }
 
 }  // namespace

@@ -1,36 +1,9 @@
 #include "restart/chunk_copy.h"
 
 #include <algorithm>
-#include <array>
-#include <vector>
-
-#include "restart/hdf5_file.h"
 
 namespace parareal::restart {
 namespace {
-
-using Shape = std::array<hsize_t, H5S_MAX_RANK>;
-
-// What a reader needs to decode a stored chunk, besides the type.
-struct ChunkFormat {
-  explicit ChunkFormat(const Hdf5Handle& dataset) {
-    const Hdf5Handle properties(H5Dget_create_plist(dataset.get()));
-    rank = H5Pget_chunk(properties.get(), H5S_MAX_RANK, shape.data());
-    for (int index = 0; index < H5Pget_nfilters(properties.get()); ++index) {
-      std::vector<unsigned>& filter = filters.emplace_back(256);
-      size_t count = filter.size();
-      const int id = H5Pget_filter2(properties.get(), index, nullptr, &count, filter.data(), 0,
-                                    nullptr, nullptr);
-      filter.resize(std::min(count, filter.size()));
-      filter.push_back(id);
-    }
-  }
-  bool operator==(const ChunkFormat&) const = default;
-
-  int rank;
-  Shape shape{};
-  std::vector<std::vector<unsigned>> filters;  // The parameters and the ID of each.
-};
 
 // NetCDF renames the dataset of a variable that has a dimension's name but is not its coordinate.
 hid_t open_variable(const Hdf5Handle& file, const std::string& name) {
@@ -48,25 +21,51 @@ htri_t has_equal_chunk_format(const Hdf5Handle& source, const Hdf5Handle& target
 }
 
 bool copy_dataset(const Hdf5Handle& source, const Hdf5Handle& target) {
-  const ChunkFormat format(source);
-  const Hdf5Handle space(H5Dget_space(source.get()));
-  Shape extent{};
+  Hdf5Shape extent{};
+  return H5Sget_simple_extent_dims(Hdf5Handle(H5Dget_space(source.get())).get(), extent.data(),
+                                   nullptr) >= 0 &&
+         H5Dset_extent(target.get(), extent.data()) >= 0 &&
+         visit_stored_chunks(
+             source, [&](const hsize_t* start, std::string_view bytes, uint32_t filter_mask) {
+               return H5Dwrite_chunk(target.get(), H5P_DEFAULT, filter_mask, start, bytes.size(),
+                                     bytes.data()) >= 0;
+             });
+}
+
+}  // namespace
+
+ChunkFormat::ChunkFormat(const Hdf5Handle& dataset) {
+  const Hdf5Handle properties(H5Dget_create_plist(dataset.get()));
+  rank = H5Pget_chunk(properties.get(), H5S_MAX_RANK, shape.data());
+  for (int index = 0; index < H5Pget_nfilters(properties.get()); ++index) {
+    std::vector<unsigned>& filter = filters.emplace_back(kMaxFilterParameterCount);
+    size_t count = filter.size();
+    const int id = H5Pget_filter2(properties.get(), index, &filter_flags.emplace_back(), &count,
+                                  filter.data(), 0, nullptr, nullptr);
+    filter.resize(std::min(count, filter.size()));
+    filter.push_back(id);
+  }
+}
+
+bool visit_stored_chunks(const Hdf5Handle& dataset, const ChunkVisitor& visit) {
+  const ChunkFormat format(dataset);
+  const Hdf5Handle space(H5Dget_space(dataset.get()));
+  Hdf5Shape extent{};
   hsize_t remaining_count = 0;
   if (H5Sget_simple_extent_dims(space.get(), extent.data(), nullptr) < 0 ||
-      H5Dset_extent(target.get(), extent.data()) < 0 ||
-      H5Dget_num_chunks(source.get(), space.get(), &remaining_count) < 0) {
+      H5Dget_num_chunks(dataset.get(), space.get(), &remaining_count) < 0) {
     return false;
   }
   std::string bytes;
-  for (Shape start{}; remaining_count > 0;) {
+  for (Hdf5Shape start{}; remaining_count > 0;) {
     // It fails for a chunk that was never written.
     if (hsize_t size_bytes = 0;
-        H5Dget_chunk_storage_size(source.get(), start.data(), &size_bytes) >= 0 && size_bytes > 0) {
+        H5Dget_chunk_storage_size(dataset.get(), start.data(), &size_bytes) >= 0 &&
+        size_bytes > 0) {
       bytes.resize(size_bytes);
       uint32_t filter_mask = 0;
-      if (H5Dread_chunk(source.get(), H5P_DEFAULT, start.data(), &filter_mask, bytes.data()) < 0 ||
-          H5Dwrite_chunk(target.get(), H5P_DEFAULT, filter_mask, start.data(), bytes.size(),
-                         bytes.data()) < 0) {
+      if (H5Dread_chunk(dataset.get(), H5P_DEFAULT, start.data(), &filter_mask, bytes.data()) < 0 ||
+          !visit(start.data(), bytes, filter_mask)) {
         return false;
       }
       --remaining_count;
@@ -77,8 +76,6 @@ bool copy_dataset(const Hdf5Handle& source, const Hdf5Handle& target) {
   }
   return remaining_count == 0;
 }
-
-}  // namespace
 
 ChunkCopyStatus copy_stored_chunks(const std::filesystem::path& source_path,
                                    const std::filesystem::path& target_path,

@@ -1,11 +1,40 @@
 // Copies compressed NetCDF-4 variables without decoding them, which NetCDF's interface cannot do.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <span>
 #include <string>
+#include <vector>
+
+#include "restart/hdf5_file.h"
 
 namespace parareal::restart {
+
+using Hdf5Shape = std::array<hsize_t, H5S_MAX_RANK>;
+
+// The library returns no more.
+inline constexpr size_t kMaxFilterParameterCount = 256;
+
+// What a reader needs to decode a stored chunk, besides the type.
+struct ChunkFormat {
+  explicit ChunkFormat(const Hdf5Handle& dataset);
+  bool operator==(const ChunkFormat& other) const {
+    return rank == other.rank && shape == other.shape && filters == other.filters;
+  }
+
+  int rank;  // Negative if the dataset is not chunked.
+  Hdf5Shape shape{};
+  std::vector<std::vector<unsigned>> filters;  // The parameters and the ID of each.
+  std::vector<unsigned> filter_flags;          // They affect only a writer.
+};
+
+using ChunkVisitor =
+    std::function<bool(const hsize_t* start, std::string_view bytes, uint32_t filter_mask)>;
+
+// Visits the written chunks in the order of their starts. Returns false if a read fails, or once
+// `visit` does. Requires the library's lock.
+[[nodiscard]] bool visit_stored_chunks(const Hdf5Handle& dataset, const ChunkVisitor& visit);
 
 enum class ChunkCopyStatus {
   kCopied,
