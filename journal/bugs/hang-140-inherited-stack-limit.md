@@ -6,12 +6,12 @@
 
 **Cause.** Nothing set the limit of a model's process.
 
-**Fix.** Every model starts with a stack limit of at least 256 MiB, unless the hard limit is lower, or its address space or data are limited.
+**Fix.** `choose_stack_size_bytes` gives every model 256 MiB, or the value of `PARAREAL_STACK_MIB`. The first fix only raised a smaller limit, so a model that needed more could still pass on the client alone.
+Now it fails there too, and the error of a SIGSEGV names the variable.
 
-**Rejected.** An unlimited stack: see promise-561. One fixed limit: it would break the models for which the daemons were given a larger one.
+**Rejected.** An unlimited stack: see promise-561.
 
-**Cost.** Each thread reserves 256 MiB of addresses, which count under strict overcommit.
+**Cost.** Each thread reserves 256 MiB of addresses, which count under strict overcommit. A model that needs more, and got it from the daemons' limit in 0.5.0, needs the variable. A stored run cannot be given one,
+so the variable also applies from a node's environment.
 
-**Still open.** A larger limit is inherited, so a model that needs more can still pass on the client alone.
-
-**Test.** The first two tests in `tests/models/test_launch_limits.py`.
+**Test.** The tests of the stack in `tests/models/test_launch_limits.py`.

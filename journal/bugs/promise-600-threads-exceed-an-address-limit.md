@@ -4,6 +4,17 @@
 
 **Cause.** glibc gives each thread a stack of the stack limit's size, now 256 MiB.
 
-**Open.** No fix has been tried.
+**Remedy.** The job sets `PARAREAL_STACK_MIB = "8"`, or the script sets `ulimit -s` too. The changelog has that upgrade step.
 
-**Test.** The expected failure is in `tests/known_issues/test_restart_file_limits.py`.
+**Why the default stays open.** glibc derives the size of a thread's stack from the one limit L of the main stack: it is L, or 2 MiB if L is unlimited. No tunable sets it. The script lowers its address limit after
+the service has chosen L, so L cannot depend on it.
+
+| L | Fails |
+|---|---|
+| 8 MiB | The 64 MiB of automatic arrays of [hang-140](hang-140-inherited-stack-limit.md), which are common in Fortran |
+| Unlimited | A thread that uses 3 MiB; see [promise-561](promise-561-threads-get-a-smaller-stack.md) |
+| Any value above 8 MiB | A script whose `ulimit -v` has room for its threads only at 8 MiB each |
+
+A preloaded library could set the threads' size apart from L. It would not reach a static program, or a script that sets `LD_PRELOAD` or clears its environment, whose threads would then have 2 MiB. It was not built.
+
+**Test.** The expected failure is in `tests/known_issues/test_stack_limit.py`.

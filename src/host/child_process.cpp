@@ -15,6 +15,7 @@
 #include <mutex>
 
 #include "host/channel.h"
+#include "host/stack_size.h"
 
 namespace parareal::host {
 namespace {
@@ -25,11 +26,6 @@ std::vector<char*> list_pointers(const std::vector<std::string>& texts) {
   for (const std::string& text : texts) pointers.push_back(const_cast<char*>(text.c_str()));
   pointers.push_back(nullptr);
   return pointers;
-}
-
-bool is_unlimited(int resource) {
-  rlimit limit{};
-  return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
 }
 
 // Returns 0 or an error number.
@@ -55,19 +51,23 @@ int spawn_process(const HostCommand& command, const posix_spawn_file_actions_t& 
   const std::scoped_lock lock(limit_mutex);
   rlimit stack_limit{};
   getrlimit(RLIMIT_STACK, &stack_limit);
-  // Each thread reserves that much too, and would get only 2 MiB under an unlimited stack.
-  constexpr rlim_t kMinModelStackSizeBytes = rlim_t{256} << 20;
-  const rlimit model_limit{
-      std::clamp(kMinModelStackSizeBytes, stack_limit.rlim_cur, stack_limit.rlim_max),
-      stack_limit.rlim_max};
-  if (command.runs_model && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_DATA))
-    setrlimit(RLIMIT_STACK, &model_limit);
+  const rlimit child_limit{std::min<rlim_t>(command.stack_size_bytes.value_or(stack_limit.rlim_cur),
+                                            stack_limit.rlim_max),
+                           stack_limit.rlim_max};
+  setrlimit(RLIMIT_STACK, &child_limit);
   const int error_number = posix_spawn(&process_id, command.arguments[0].c_str(), &actions,
                                        &attributes, list_pointers(command.arguments).data(),
                                        list_pointers(command.environment).data());
   setrlimit(RLIMIT_STACK, &stack_limit);
   posix_spawnattr_destroy(&attributes);
   return error_number;
+}
+
+// The result is no valid signal if the process has exited by itself.
+int get_signal_number(int wait_status, bool is_sandboxed) {
+  if (is_sandboxed && WIFEXITED(wait_status))
+    return WEXITSTATUS(wait_status) - kSignalExitCodeOffset;
+  return WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
 }
 
 }  // namespace
@@ -92,12 +92,17 @@ Result<FileDescriptor> connect_socket(FileDescriptor& socket) {
 }
 
 std::string describe_exit(int wait_status, bool is_sandboxed) {
-  int signal_number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
-  if (is_sandboxed && WIFEXITED(wait_status))
-    signal_number = WEXITSTATUS(wait_status) - kSignalExitCodeOffset;
+  const int signal_number = get_signal_number(wait_status, is_sandboxed);
   if (signal_number <= 0 || signal_number >= NSIG)
     return fmt::format("exited with code {}", WEXITSTATUS(wait_status));
   return fmt::format("died of signal {} ({})", signal_number, strsignal(signal_number));
+}
+
+std::string describe_model_exit(int wait_status, bool is_sandboxed) {
+  std::string description = describe_exit(wait_status, is_sandboxed);
+  if (get_signal_number(wait_status, is_sandboxed) != SIGSEGV) return description;
+  return fmt::format("{}; if its stack has overflowed, raise its variable {}", description,
+                     kStackSizeVariable);
 }
 
 Result<ChildProcess> start_child_process(const HostCommand& command,

@@ -34,6 +34,8 @@ Result<ChildProcess> start_child_process(const HostCommand& command,
 int wait_for_exit(const ChildProcess& process);
 // Completes a sentence, as "exited with code 1" does.
 std::string describe_exit(int wait_status, bool is_sandboxed);
+// The same for a process that has run a model, with the remedy for a stack overflow.
+std::string describe_model_exit(int wait_status, bool is_sandboxed);
 // Runs `command` to its end. If it fails, the error's message is its output.
 Result<void> run_command(const HostCommand& command);
 

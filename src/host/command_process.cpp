@@ -116,7 +116,7 @@ Result<void> run_host(const ModelImage& image, const ModelCommand& command,
   if (wait_status == 0) return {};
   RETURN_IF_ERROR(check_host(image));
   return make_error(ErrorCode::kModelFailure, "the command {}",
-                    describe_exit(wait_status, image.isolation == pb::ISOLATION_NAMESPACE));
+                    describe_model_exit(wait_status, image.isolation == pb::ISOLATION_NAMESPACE));
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ Result<Message> HostProcess::receive_message() {
   if (pollfd request{socket_.get(), POLLRDHUP, 0}; poll(&request, 1, 0) == 0)
     return terminate("wrote to its host's channel");
   end_error_ = make_error(ErrorCode::kModelFailure, "the model {}",
-                          describe_exit(reap_child(), is_sandboxed_));
+                          describe_model_exit(reap_child(), is_sandboxed_));
   return *end_error_;
 }
 

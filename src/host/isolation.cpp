@@ -8,6 +8,7 @@
 #include "host/channel.h"
 #include "host/child_process.h"
 #include "host/scratch_directory.h"
+#include "host/stack_size.h"
 
 namespace parareal {
 namespace host {
@@ -209,8 +210,10 @@ Arguments list_host_arguments(const ModelImage& image, const ModelCommand* comma
 Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory,
                                       const ModelCommand* model_command) {
   const Variables variables = list_variables(image, scratch_directory);
+  const Result<std::optional<uint64_t>> stack_size_bytes = choose_stack_size_bytes(variables);
+  RETURN_IF_ERROR(stack_size_bytes);
   if (image.isolation == pb::ISOLATION_NONE) {
-    HostCommand command{list_host_arguments(image, model_command), {}, /*runs_model=*/true};
+    HostCommand command{list_host_arguments(image, model_command), {}, *stack_size_bytes};
     for (const auto& [name, value] : variables)
       command.environment.push_back(fmt::format("{}={}", name, value));
     return command;
@@ -229,7 +232,7 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
     append_arguments(arguments, {"--setenv", name, value});
   arguments.emplace_back("--");
   append_arguments(arguments, list_host_arguments(image, model_command));
-  return HostCommand{arguments, {}, /*runs_model=*/true};
+  return HostCommand{arguments, {}, *stack_size_bytes};
 }
 
 HostCommand isolate_command(const HostCommand& command, const Arguments& mount_arguments) {

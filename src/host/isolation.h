@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,7 +55,8 @@ namespace host {
 struct HostCommand {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
-  bool runs_model = false;  // Its stack may then grow to the hard limit.
+  // The soft RLIMIT_STACK, as far as the hard limit allows. It is inherited by default.
+  std::optional<uint64_t> stack_size_bytes{};
 };
 
 Result<HostCommand> make_host_command(const ModelImage& image,

@@ -1,4 +1,4 @@
-"""The limits of the checks of restart files, and of the stack that a model gets."""
+"""The limits of the checks of restart files."""
 
 import json
 import os
@@ -6,7 +6,6 @@ import resource
 import subprocess
 from pathlib import Path
 
-import pytest
 from support.command_models import write_command_job
 from support.harness import Client
 from support.scenarios import assert_promise, known_issue
@@ -26,29 +25,6 @@ for name in restart_*; do [ -f $name ] && read total < $name; done
 echo $((total + $2 - $1)) > restart_$((($2 + 11) / 12))
 if [ $1 = 0 ]; then echo 0 > restart_0; else read grid < restart_0; fi"""
 
-# Starts 16 threads, each of which uses as many bytes of its stack as the argument says.
-THREAD_SOURCE = """#include <pthread.h>
-#include <stdlib.h>
-#include <string.h>
-static void* fill_stack(void* text) {
-  char buffer[atoi(text)];
-  memset(buffer, 1, sizeof buffer);
-  return 0;
-}
-int main(int count, char** arguments) {
-  pthread_t threads[16];
-  for (int index = 0; index < 16; ++index)
-    if (pthread_create(threads + index, 0, fill_stack, arguments[1])) return 7;
-  for (int index = 0; index < 16; ++index) pthread_join(threads[index], 0);
-}"""
-
-requires_unlimited_memory = pytest.mark.skipif(
-    resource.getrlimit(resource.RLIMIT_STACK)[1] != resource.RLIM_INFINITY
-    or resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
-    or resource.getrlimit(resource.RLIMIT_DATA)[0] != resource.RLIM_INFINITY,
-    reason="RLIMIT_STACK has a hard limit, or RLIMIT_AS or RLIMIT_DATA is set",
-)
-
 
 def assert_right_or_refused(
     process: subprocess.CompletedProcess[str], path: Path, expected_total: int
@@ -57,13 +33,6 @@ def assert_right_or_refused(
         assert "restarting changes" in process.stderr, process.stderr
         return
     assert_promise(int(path.read_text()) == expected_total, path.read_text())
-
-
-def write_thread_job(directory: Path, command: str) -> Path:
-    job_path = write_job(directory, f"{command} || exit; echo $2 > restart.txt", {}, 2, 1)
-    arguments = ["gcc", "-pthread", "-xc", "-", "-o", str(directory / "model/threads")]
-    subprocess.run(arguments, input=THREAD_SOURCE, text=True, check=True)
-    return job_path
 
 
 def run_with_limits(job_path: Path, limits: dict[int, int]) -> subprocess.CompletedProcess[str]:
@@ -132,30 +101,6 @@ echo $total > restart_$((($2 + 11) / 12))
 if [ $1 = 0 ]; then echo 0 > restart_0; else read grid < restart_0; fi"""
     process = run_with_limits(write_job(tmp_path, script, {}, 144, 12, state=["restart_*"]), {})
     assert_right_or_refused(process, tmp_path / "result_0/slice_00011/state/restart_12", 108)
-
-
-@known_issue("promise-600")
-@requires_unlimited_memory
-def test_model_with_threads_may_limit_its_address_space(tmp_path: Path) -> None:
-    process = run_with_limits(write_thread_job(tmp_path, "ulimit -v 2000000; ./threads 1"), {})
-    assert_promise(process.returncode == 0, process.stderr)
-
-
-@known_issue("hang-601")
-@requires_unlimited_memory
-@pytest.mark.parametrize(
-    ("limits", "size_mib"),
-    [({resource.RLIMIT_STACK: resource.RLIM_INFINITY}, 3), ({resource.RLIMIT_AS: 1 << 40}, 12)],
-    ids=["unlimited_stack", "limited_address_space"],
-)
-def test_stack_of_a_thread_does_not_depend_on_inherited_limits(
-    limits: dict[int, int], size_mib: int, tmp_path: Path
-) -> None:
-    job_path = write_thread_job(tmp_path, f"./threads {size_mib << 20}")
-    processes = [run_with_limits(job_path, entry) for entry in ({}, limits)]
-    assert_promise(
-        processes[0].returncode == processes[1].returncode, [entry.stderr for entry in processes]
-    )
 
 
 @known_issue("promise-602")

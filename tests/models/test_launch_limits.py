@@ -13,6 +13,7 @@ from support.command_models import write_command_job
 from support.harness import Client, Cluster, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.shell_models import write_job
+from support.stack_models import requires_unlimited_memory, run_with_limits, write_thread_job
 
 MIB = 1 << 20
 
@@ -55,6 +56,50 @@ def test_plugin_has_a_large_stack_in_each_thread(
     arguments = ["serial", make_job(**SLAB_JOB), "--raw", tmp_path / "result"]
     set_limit = make_limit_setter(resource.RLIMIT_STACK, 4 * MIB)
     Client(environment=model_environment).run(*arguments, preexec_fn=set_limit)
+
+
+@requires_unlimited_memory
+@pytest.mark.parametrize(
+    "limits",
+    [
+        {resource.RLIMIT_STACK: 512 * MIB},
+        {resource.RLIMIT_STACK: resource.RLIM_INFINITY},
+        {resource.RLIMIT_AS: 1 << 40},
+    ],
+    ids=["large_stack", "unlimited_stack", "limited_address_space"],
+)
+def test_stack_does_not_depend_on_inherited_limits(limits: dict[int, int], tmp_path: Path) -> None:
+    job_path = write_thread_job(tmp_path, f"[ $(ulimit -s) = 262144 ] && ./threads {12 * MIB}")
+    process = run_with_limits(job_path, limits)
+    assert process.returncode == 0, process.stderr
+
+
+@requires_unlimited_memory
+@pytest.mark.parametrize(
+    ("job_value", "host_value", "expected_text"),
+    [("8", "512", "8192"), ("unlimited", "", "unlimited"), ("", "512", "524288")],
+)
+def test_variable_of_the_job_or_else_of_the_host_sets_the_stack(
+    job_value: str, host_value: str, expected_text: str, tmp_path: Path
+) -> None:
+    environment = {"PARAREAL_STACK_MIB": job_value} if job_value else {}
+    job_path = write_job(tmp_path, "ulimit -s > restart.txt", {}, 2, 1, environment=environment)
+    limits = {resource.RLIMIT_AS: 64 << 30}
+    process = run_with_limits(job_path, limits, PARAREAL_STACK_MIB=host_value)
+    assert process.returncode == 0, process.stderr
+    assert (tmp_path / "result/slice_00000/state/restart.txt").read_text().strip() == expected_text
+
+
+@pytest.mark.parametrize(
+    ("value", "expected_text"),
+    [("1", "raise its variable PARAREAL_STACK_MIB"), ("1G", 'PARAREAL_STACK_MIB="1G" is invalid')],
+)
+def test_error_names_the_variable_of_the_stack(
+    value: str, expected_text: str, tmp_path: Path
+) -> None:
+    environment = {"PARAREAL_STACK_MIB": value}
+    job_path = write_thread_job(tmp_path, f"exec ./threads {2 * MIB}", environment=environment)
+    assert expected_text in run_with_limits(job_path, {}).stderr
 
 
 def test_netcdf_files_are_read_under_a_file_size_limit(client: Client, tmp_path: Path) -> None:
