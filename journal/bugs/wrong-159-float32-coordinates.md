@@ -16,5 +16,12 @@ region is also resolved by the earlier rule, if that gives its stored boxes.
 Such a run has no end points, but the description of a plug-in has its coordinates in double precision. A node derives the end points from that when it reads a predecessor, at the cost of
 fetching the description's first arrays. `PredecessorReaderTest.StoredCoordinatesAreComparedInDoublePrecision` shows it.
 
-**What remains.** A restart file of 0.5.0 has only the digest of the float32 values, which is equal for both grids, so no check can tell them apart. A client's local continuation, and that of an
-`ocean-heat` run without a description, are compared likewise.
+## Restart files of 0.5.0, local solves and `ocean-heat`
+
+These have only the digest of the float32 values, which is equal for both grids. Equal files, keys and inputs of the model are the only other evidence of an equal grid. If one differs, the client sets
+`requires_coordinate_ranges`, and `consume_job_conditions` refuses a model with a coordinate that float32 does not resolve, unless the job has `unverified = true`. The client has always refused
+other grid inputs for `ocean-heat`. A node now treats other `longitude` or `latitude` inputs of an HTTP job as such a change.
+
+**Cost.** A valid continuation of that kind needs the key once; the new run has end points. Coordinates that float32 resolves, such as a longitude with cells above 25 m, are not affected.
+
+**Tests.** `tests/upgrade/test_stored_restart.py` and `PredecessorTest.BuiltInModelKeepsCoordinatesThatWereStoredAsFloat32`.

@@ -8,6 +8,7 @@
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::api {
 namespace {
@@ -128,6 +129,19 @@ Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecess
   return job.awaits_predecessor() ? Result<void>() : check_state_step(job, predecessor);
 }
 
+// The built-in model's runs may have no description from which to derive coordinate ranges.
+bool replaces_coordinate_input(const pb::Problem& earlier, const pb::Problem& later) {
+  return has_proved_model(later) &&
+         std::ranges::any_of(later.model().inputs(), [&](const pb::ModelInput& input) {
+           const auto& inputs = earlier.model().inputs();
+           const auto earlier_input =
+               std::ranges::find(inputs, input.name(), &pb::ModelInput::name);
+           return (input.name() == "longitude" || input.name() == "latitude") &&
+                  earlier_input != inputs.end() &&
+                  earlier_input->blob().digest() != input.blob().digest();
+         });
+}
+
 void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job& job) {
   job.set_lists_ancestors(true);
   if (job.predecessor_run_id().empty()) return;
@@ -140,6 +154,8 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   if (job.awaits_predecessor()) job.set_inherited_error_bound(job.inherited_error_bound());
   if (!predecessor) return;
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
+  job.mutable_initial_state_description()->set_requires_coordinate_ranges(
+      replaces_coordinate_input(predecessor->job().problem(), job.problem()));
   inherit_bundle(predecessor->job().problem().model(), *job.mutable_problem()->mutable_model());
   if (job.problem().cpu_class().empty())
     job.mutable_problem()->set_cpu_class(predecessor->job().problem().cpu_class());

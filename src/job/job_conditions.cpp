@@ -15,6 +15,22 @@ Result<void> inherit_output_rules(pb::Job& job) {
   return inherit_period_rules(earlier, *job.mutable_problem());
 }
 
+// The digest of the grid cannot show that such a coordinate has moved by whole cells.
+Result<void> check_coordinate_evidence(const pb::Job& job) {
+  const pb::StateDescription& earlier = job.initial_state_description();
+  const auto& ranges = job.state_description().coordinate_ranges();
+  if (!earlier.requires_coordinate_ranges() || earlier.grid_digest().empty() ||
+      !earlier.coordinate_ranges().empty() || ranges.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "release 0.5.0 recorded the grid coordinates of the initial state as float32, "
+                    "which does not resolve the spacing {} of {}, and the model's files, keys or "
+                    "inputs have changed; if its grid has not, set unverified = true in "
+                    "continue_from",
+                    ranges.begin()->min_spacing(), ranges.begin()->name());
+}
+
 // Even a sequential run propagates an inherited error with the model's growth bound.
 void probe_inherited_bound(pb::Job& job) {
   if (job.inherited_error_bound() > 0 && job.problem().has_error_bounds() &&
@@ -56,6 +72,7 @@ Result<void> consume_job_conditions(pb::Job& job) {
       job.initial_state_description(),
       job.has_state_description() ? get_state_description(job) : job.state_description(),
       job.problem().first_step_index());
+  if (checked) checked = check_coordinate_evidence(job);
   if (checked) checked = inherit_output_rules(job);
   job.clear_initial_state_description();
   probe_inherited_bound(job);

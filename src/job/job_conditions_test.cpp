@@ -96,6 +96,18 @@ TEST(JobConditionsTest, LargeCoordinatesMayDifferOnlyByRounding) {
     *job.mutable_state_description() = describe_grid(5.4e6 + shift);
     EXPECT_EQ(static_cast<bool>(consume_job_conditions(job)), shift < 0.1) << shift;
   }
+  // Release 0.5.0 stored no ranges.
+  for (const double origin : {5.4e6, 0.0}) {
+    for (const bool requires_ranges : {false, true}) {
+      pb::Job job;
+      *job.mutable_state_description() = describe_grid(origin);
+      pb::StateDescription& earlier = *job.mutable_initial_state_description();
+      earlier = describe_grid(origin);
+      earlier.clear_coordinate_ranges();
+      earlier.set_requires_coordinate_ranges(requires_ranges);
+      EXPECT_EQ(static_cast<bool>(consume_job_conditions(job)), origin == 0 || !requires_ranges);
+    }
+  }
 }
 
 }  // namespace

@@ -1,12 +1,14 @@
 #include "cli/jobs/job_inheritance.h"
 
 #include "cli/jobs/model_inheritance.h"
+#include "job/bundle_json.h"
 #include "job/inherited_keys.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/output_json.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/output/output_plan.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -86,6 +88,18 @@ void set_start(Continuation& start, json& document, LoadedJob& job) {
   document["model"]["inputs"][kInitialStateInputName] = job.add_array(shape, std::move(state));
 }
 
+// The rules of the built-in model refuse each key that would, and a command has no coordinates.
+bool may_change_grid(const pb::Job& earlier_job, const json& document) {
+  const pb::Problem& earlier = earlier_job.problem();
+  if (has_proved_model(earlier) || has_command_model(earlier)) return false;
+  const json::json_pointer digest = json::json_pointer() / kModelBundleKey / "sha256";
+  json table = document.at("model");
+  table.emplace("inputs", json::object());
+  return !document.contains(digest) ||
+         document[digest] != format_hex(earlier.model().bundle().digest()) ||
+         !merge_tables(format_submittable_job(earlier_job).at("model"), table).empty();
+}
+
 // The state that starts a chain is exact by definition. Nodes assume that only at step 0.
 void start_chain(json& document) {
   if (document.value("first_step", json(0)) != 0 &&
@@ -107,8 +121,10 @@ Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& sour
   LoadedJob& earlier_job = *continuation.earlier_job;
   const pb::Problem& earlier = earlier_job.get_problem();
   if (!source.starts_new_chain) {
-    document["initial_state_description"] =
-        format_hex(get_state_description(earlier_job.job).SerializeAsString());
+    pb::StateDescription description = get_state_description(earlier_job.job);
+    description.set_requires_coordinate_ranges(!source.allows_unverified &&
+                                               may_change_grid(earlier_job.job, document));
+    document["initial_state_description"] = format_hex(description.SerializeAsString());
   }
   if (!continuation.predecessor_run_id.empty())
     document["predecessor_run_id"] = continuation.predecessor_run_id;
