@@ -7,12 +7,16 @@ test, because the sandbox passes on no `GLIBC_TUNABLES`. Each digest still has o
 
 **Cause.** The bounds are part of the digest, and any node validates.
 
-**Not fixed.**
+**Fix for a class with a storage node.** If the live storage nodes have several classes, the client sends the job to those of the run's class: the stated or inherited one, or else that with the most slots.
+Such a cluster's validations use fewer nodes. `test_problem_digest_does_not_depend_on_the_client_s_node` shows it.
+
+**Still open** if no storage node of the class is live, for an HTTP request to a node of another class, and for a queued continuation, which a holder of its record completes.
+No node can compute the class's value while the class has no machine, and a night is submitted then by design. So the only fix is the last option below.
 
 | Option | Why not |
 |---|---|
 | Leave the bounds out of the digest | They decide which iterate is accepted, so one digest would have two results. |
 | Round them up to fewer bits | Two neighbouring values can lie on both sides of any rounding boundary. It also makes L = 1 + 2^-52 much larger, and changes every plug-in's digest. |
-| Validate on the run's class | That class may have no node until the night. Completing the problem again at the start, as for a queued continuation, would work, and make every such digest provisional. It is not built. |
+| Validate on the run's class | That class may have no node until the night. Completing the problem on a compute node at the start would work. It needs a task that runs before the run has a definition, and would make every such digest provisional. It is not built. |
 
-**Test.** `test_problem_digest_does_not_depend_on_the_validating_node`, which is expected to fail.
+**Test.** `test_problem_digest_does_not_depend_on_a_live_node_of_its_class`, which is expected to fail.

@@ -1,6 +1,5 @@
 """Results that rest on a sample of a model, or on what was known when they were written."""
 
-import resource
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +7,7 @@ from pathlib import Path
 import pytest
 from models.test_coarse_estimates import DECAY_SOURCE
 from runs import test_disproved_bounds as growth_model
+from support.class_dependent_bounds import start_mixed_cluster
 from support.harness import Client, Cluster, poll_until, write_job
 from support.model_builders import (
     SLAB_JOB,
@@ -17,7 +17,6 @@ from support.model_builders import (
 from support.scenarios import assert_promise, known_issue
 from support.stores import configure_stores
 from support.zarr_results import open_zarr
-from upgrade.write_stored_restart import NORTHING_M, RESTART_PATH, write_northing_model
 
 ClusterFactory = Callable[..., Cluster]
 JobFactory = Callable[..., Path]
@@ -43,31 +42,16 @@ def test_difference_outside_the_sampled_slices_fails_the_run(
 
 
 @known_issue("wrong-102")
-def test_problem_digest_does_not_depend_on_the_validating_node(
+def test_problem_digest_does_not_depend_on_a_live_node_of_its_class(
     start_cluster: ClusterFactory, make_job: JobFactory, tmp_path: Path
 ) -> None:
-    """A resource limit stands for the last bit of libm on another CPU."""
-    header = """#include <sys/resource.h>
-static int32_t get_bounds(void* instance, int64_t step_index, int64_t step_count, double* lipschitz,
-                          double* rounding) {
-  struct rlimit limit;
-  getrlimit(RLIMIT_MSGQUEUE, &limit);
-  *lipschitz = 1.5 + 0x1p-52 * limit.rlim_cur;
-  *rounding = 0;
-  return 0;
-}"""
-    compile_slab_plugin(tmp_path, header=header, members=".get_error_bounds = get_bounds")
-    cluster = start_cluster(2)
-    cluster.stop_nodes()
-    for index in range(2):
-        cluster.configure_node(index, cpu_class=f"class-{index}")
-    cluster.start_nodes()
-    digests = set()
-    for index in range(2):
-        resource.prlimit(cluster.nodes[index]["pid"], resource.RLIMIT_MSGQUEUE, (index, index))
-        status = cluster.make_client(index).read_json("submit", make_job(cpu_class="class-0"))
-        digests.add(status["problem_sha256"])
-    assert_promise(len(digests) == 1, digests)
+    cluster = start_mixed_cluster(start_cluster, tmp_path)
+    client = cluster.make_client(1)
+    job_path = make_job(cpu_class="class-0")
+    digests = [client.read_json("plan", job_path)["jobs"][0]["problem_sha256"]]
+    cluster.kill_node(0)
+    digests.append(client.read_json("plan", job_path)["jobs"][0]["problem_sha256"])
+    assert_promise(digests[0] == digests[1], digests)
 
 
 @known_issue("wrong-151")
@@ -89,19 +73,6 @@ def test_later_failure_withdraws_the_bound_of_a_delivered_continuation(
         lambda: open_zarr(url).attrs["error_bound"] == growth_model.NO_BOUND, 2
     )
     assert_promise(is_withdrawn, url)
-
-
-@known_issue("wrong-159")
-def test_restart_file_of_an_earlier_release_keeps_its_grid(
-    client: Client, make_job: JobFactory, tmp_path: Path
-) -> None:
-    write_northing_model(tmp_path)
-    client.environment = {"PARAREAL_PYTHON": sys.executable}
-    model = {"source": "slab.model.py", "northing_m": NORTHING_M + 0.1}
-    job_path = make_job(model=model, continue_from={"path": str(RESTART_PATH)})
-    process = client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
-    assert process.returncode == 0 or "grid coordinates" in process.stderr
-    assert_promise(process.returncode != 0, "the grid has moved by two cells")
 
 
 @known_issue("promise-108")

@@ -1,6 +1,7 @@
 """A run of a bundled model is solved on one CPU class, unless its bundle declares otherwise."""
 
 import pytest
+from support.class_dependent_bounds import start_mixed_cluster
 from support.flux_model import fetch_values
 from support.harness import Client, format_toml, wait_until, write_job
 from support.model_builders import C_NODE_HEADER, SLAB_JOB, compile_slab_plugin
@@ -150,3 +151,11 @@ def test_perturbation_starts_from_the_state_of_the_stated_class(
     job_path = make_job(cpu_class="new", ensemble={"perturbation": {"count": 1, "amplitude": 0.25}})
     run_id = cluster.make_client(0).submit(job_path)
     assert round(fetch_values(cluster, run_id, tmp_path)[-1]) == 20
+
+
+def test_problem_digest_does_not_depend_on_the_client_s_node(start_cluster, make_job, tmp_path):
+    cluster = start_mixed_cluster(start_cluster, tmp_path)
+    for keys in ({"cpu_class": "class-0"}, {"cpu_class": "class-1"}, {}):
+        job_path = make_job(model={"source": "slab.so"}, **keys)
+        statuses = [cluster.make_client(index).read_json("submit", job_path) for index in range(2)]
+        assert statuses[0]["problem_sha256"] == statuses[1]["problem_sha256"], keys

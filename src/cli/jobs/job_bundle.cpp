@@ -9,6 +9,7 @@
 #include "bundle/packing/bundle_builder.h"
 #include "cli/client/connection.h"
 #include "job/bundle_json.h"
+#include "protocol/placement/cpu_classes.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
@@ -202,6 +203,30 @@ Result<void> choose_model_bundle(const json& given_document, json& document,
       document[kModelBundleKey].is_object()) {
     document[kModelBundleKey].emplace("run_id", earlier_job->bundle_run_id);
   }
+  return {};
+}
+
+Result<void> select_nodes_of_cpu_class(LoadedJob& job) {
+  const pb::Problem& problem = job.get_problem();
+  if (job.validating_cluster == nullptr || has_proved_model(problem) || has_command_model(problem))
+    return {};
+  const Result<json> cluster = get_cached_document(*job.validating_cluster, "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  std::map<std::string, int64_t> slot_counts;
+  std::map<std::string, std::vector<std::string>> urls_by_class;
+  for (const json& node : cluster->at("nodes")) {
+    if (!node.at("alive") || node.at("mode") == "removed") continue;
+    const std::string cpu_class = node.at("cpu_class");
+    const std::string url = node.at("api_url");
+    if (node.at("mode") == "active") slot_counts[cpu_class] += node.at("solve_slots").get<int>();
+    if (node.at("role") == "storage" &&
+        (job.validating_urls.empty() || std::ranges::count(job.validating_urls, url) > 0)) {
+      urls_by_class[cpu_class].push_back(url);
+    }
+  }
+  const auto urls = urls_by_class.find(
+      problem.cpu_class().empty() ? find_largest_cpu_class(slot_counts) : problem.cpu_class());
+  if (urls_by_class.size() > 1 && urls != urls_by_class.end()) job.validating_urls = urls->second;
   return {};
 }
 

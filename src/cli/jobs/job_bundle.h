@@ -23,4 +23,8 @@ Result<void> choose_model_bundle(const nlohmann::json& given_document, nlohmann:
                                  const std::optional<LoadedJob>& earlier_job, LoadedJob& job,
                                  std::vector<std::string>& warnings);
 
+// If the storage nodes have several CPU classes, restricts job.validating_urls to the live ones of
+// the class that will solve the parsed job. Its error bounds come from the validating node's CPU.
+Result<void> select_nodes_of_cpu_class(LoadedJob& job);
+
 }  // namespace parareal::cli

@@ -117,6 +117,7 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
   store_input_report(inherited_report, job);
   inputs_.share_arrays(job.arrays);
   assign_data_set_ids(job);
+  if (warnings) RETURN_IF_ERROR(select_nodes_of_cpu_class(job));
   if (warnings && job.job.has_duration() && job.missing_keys.empty())
     RETURN_IF_ERROR(resolve_duration(job));
   if (warnings) std::ranges::move(bundle_warnings, std::back_inserter(*warnings));
