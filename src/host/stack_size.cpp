@@ -18,7 +18,7 @@ bool fits_default_stacks(int resource) {
          limit.rlim_cur >= kMinThreadCount * kDefaultStackSizeBytes;
 }
 
-Result<std::optional<uint64_t>> parse_stack_size_bytes(std::string_view text) {
+Result<std::optional<uint64_t>> parse_stack_size_bytes(const std::string& text) {
   if (text == "unlimited") return std::optional<uint64_t>(RLIM_INFINITY);
   uint64_t size_mib = 0;
   const char* const end = text.data() + text.size();

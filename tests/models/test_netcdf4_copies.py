@@ -93,13 +93,15 @@ def describe_attributes(owner: Any) -> list[tuple[str, str, Any]]:
     return [(name, value.dtype.str, value.tolist()) for name, value in values.items()]
 
 
+def describe_variable(variable: Any) -> list[Any]:
+    storage = [str(variable.dtype), variable.chunking(), variable.endian(), variable.filters()]
+    values = np.asarray(variable[...]).tolist()
+    return [variable.dimensions, storage, describe_attributes(variable), values]
+
+
 def describe_group(group: Any) -> list[Any]:
     group.set_auto_mask(False)
-    variables = [
-        (name, str(v.dtype), v.dimensions, v.chunking(), v.endian(), describe_attributes(v))
-        + (v.filters(), np.asarray(v[...]).tolist())
-        for name, v in group.variables.items()
-    ]
+    variables = [(name, describe_variable(variable)) for name, variable in group.variables.items()]
     dimensions = [(name, len(d), d.isunlimited()) for name, d in group.dimensions.items()]
     groups = [(name, describe_group(child)) for name, child in group.groups.items()]
     return [group.data_model, describe_attributes(group), dimensions, variables, groups]
