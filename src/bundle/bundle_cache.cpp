@@ -7,6 +7,7 @@
 #include "bundle/layer_unpacker.h"
 #include "bundle/tree_verifier.h"
 #include "common/atomic_file.h"
+#include "common/steady_time.h"
 
 namespace parareal {
 namespace {
@@ -25,6 +26,13 @@ fs::path get_path_variable(const char* name) {
 Digest read_signature(const CachedLayer& layer) {
   const Result<std::string> signature = read_file(layer.get_signature_path(), kDigestSizeBytes);
   return signature ? *signature : Digest();
+}
+
+// After a failure, no process trusts the layer's signature any more.
+Result<void> verify_cached_layer(const CachedLayer& layer, TreeVerifier& verifier) {
+  Result<void> outcome = verifier.verify();
+  if (!outcome && layer.is_current()) unlink(layer.get_signature_path().c_str());
+  return outcome;
 }
 
 }  // namespace
@@ -56,13 +64,13 @@ const fs::path& UnpackedBundle::get_environment_directory() const {
 const fs::path& UnpackedBundle::get_model_directory() const { return state_->model_directory; }
 
 Result<void> UnpackedBundle::verify_unisolated_files() const {
-  RETURN_IF_ERROR(state_->model_verifier.verify());
+  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier));
   return state_->installation_verifier.verify();
 }
 
 Result<void> UnpackedBundle::verify_unpacked_files() const {
-  RETURN_IF_ERROR(state_->model_verifier.verify());
-  return state_->environment_verifier.verify();
+  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier));
+  return verify_cached_layer(state_->environment_layer, state_->environment_verifier);
 }
 
 BundleCache::BundleCache(const fs::path& directory, int64_t max_size_bytes)
@@ -139,7 +147,8 @@ Result<void> BundleCache::create_layer(const CachedLayer& layer, const Manifest&
     return result;
   }
   RETURN_IF_ERROR(
-      record_signature(layer, compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer)));
+      record_signature(layer, compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer),
+                       compute_next_hash_time_s(manifest)));
   return replace_file(layer.get_manifest_path(), encoding, Durability::kUntilReboot);
 }
 
@@ -150,17 +159,25 @@ Result<void> BundleCache::verify_layer(const CachedLayer& layer, const Manifest&
     return make_error(ErrorCode::kDataLoss, "{} is damaged", layer.get_manifest_path().string());
   const fs::path root = layer.get_files_directory();
   const Digest signature = compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer);
-  if (const std::lock_guard lock(mutex_); verified_signatures_[root] == signature) return {};
+  const double start_time_s = get_steady_time_s();
+  if (read_signature(layer) == signature) {
+    const std::lock_guard lock(mutex_);
+    const Verification& verification = verifications_[root];
+    if (verification.signature == signature && start_time_s < verification.next_hash_time_s)
+      return {};
+  }
   RETURN_IF_ERROR(verify_tree(manifest, root, TreeScope::kUnpackedLayer));
-  return record_signature(layer, signature);
+  return record_signature(layer, signature,
+                          compute_next_hash_time_s(manifest, get_steady_time_s() - start_time_s));
 }
 
-Result<void> BundleCache::record_signature(const CachedLayer& layer, const Digest& signature) {
+Result<void> BundleCache::record_signature(const CachedLayer& layer, const Digest& signature,
+                                           double next_hash_time_s) {
   if (read_signature(layer) != signature)
     RETURN_IF_ERROR(replace_file(layer.get_signature_path(), signature, Durability::kUntilReboot));
   const std::lock_guard lock(mutex_);
-  if (verified_signatures_.size() >= kMaxSignatureCount) verified_signatures_.clear();
-  verified_signatures_[layer.get_files_directory()] = signature;
+  if (verifications_.size() >= kMaxSignatureCount) verifications_.clear();
+  verifications_[layer.get_files_directory()] = {signature, next_hash_time_s};
   return {};
 }
 

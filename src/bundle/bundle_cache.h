@@ -20,7 +20,7 @@ class UnpackedBundle {
   const std::filesystem::path& get_environment_directory() const;
   const std::filesystem::path& get_model_directory() const;
   // Checks what a model without isolation uses: the unpacked model layer, and this machine's own
-  // files at the paths of the environment layer. After one success it only calls lstat(2), and
+  // files at the paths of the environment layer. After one success it mostly calls lstat(2), and
   // fails from the moment that any of them is written. Thread-safe.
   Result<void> verify_unisolated_files() const;
   // Likewise for a model in a sandbox, which uses both unpacked layers.
@@ -40,7 +40,8 @@ class BundleCache {
                        int64_t max_size_bytes = kDefaultBundleCacheSizeBytes);
 
   // Blocks until both layers match their manifests. Reads the packs of a layer only if it is absent
-  // or damaged. Hashes a layer on this object's first use of it, and after any write to it.
+  // or damaged. Hashes a layer on this object's first use of it, after any write to it, after
+  // another process has found it damaged, and after compute_next_hash_time_s.
   Result<UnpackedBundle> unpack(const Digest& manifest_digest, const BundleBlobReader& read_blob);
   // Opens a bundle without verifying its files, so another process must have just unpacked it.
   // Fails with kNotFound if it is absent.
@@ -55,12 +56,17 @@ class BundleCache {
   Result<void> create_layer(const CachedLayer& layer, const Manifest& manifest,
                             const BundleBlobReader& read_blob);
   Result<void> verify_layer(const CachedLayer& layer, const Manifest& manifest);
-  Result<void> record_signature(const CachedLayer& layer, const Digest& signature);
+  Result<void> record_signature(const CachedLayer& layer, const Digest& signature,
+                                double next_hash_time_s);
 
   const std::filesystem::path layers_directory_;
   const int64_t max_size_bytes_;
   std::mutex mutex_;
-  std::map<std::filesystem::path, Digest> verified_signatures_;
+  struct Verification {
+    Digest signature;
+    double next_hash_time_s = 0;
+  };
+  std::map<std::filesystem::path, Verification> verifications_;
 };
 
 // Creates and returns $PARAREAL_CACHE_DIRECTORY, $XDG_CACHE_HOME/parareal or ~/.cache/parareal. A

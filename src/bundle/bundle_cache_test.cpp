@@ -1,10 +1,16 @@
 #include "bundle/bundle_cache.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <atomic>
+#include <thread>
 
 #include "bundle/pack_codec.h"
 #include "bundle/packing/test_sources.h"
+#include "bundle/tree_verifier.h"
 #include "common/parallel_loop.h"
+#include "common/steady_time.h"
 
 namespace parareal {
 namespace {
@@ -93,6 +99,42 @@ TEST_F(BundleCacheTest, ReplacesDamagedLayer) {
       EXPECT_EQ(unpack_count_, expected_count) << command;
     }
   }
+}
+
+// Like a disk's corruption, a write to a mapped page that is already dirty changes no time.
+TEST_F(BundleCacheTest, ReplacesLayerThatChangesWithoutItsSignature) {
+  const PackedBundle packed = pack_table("old");
+  const double period_s =
+      compute_next_hash_time_s(packed.get_bundle().model_layer, /*duration_s=*/1e9) -
+      get_steady_time_s();
+  for (const bool has_user : {true, false}) {
+    const fs::path path = unpack_bundle(cache_, packed)->get_model_directory() / "slab.d/table";
+    fs::permissions(path, fs::perms::owner_write, fs::perm_options::add);
+    auto* const bytes = static_cast<volatile char*>(
+        mmap(nullptr, 3, PROT_READ | PROT_WRITE, MAP_SHARED, open_file(path, O_RDWR)->get(), 0));
+    bytes[0] = 'o';
+    const UnpackedBundle unpacked = *unpack_bundle(cache_, packed);
+    EXPECT_TRUE(unpacked.verify_unpacked_files());
+    bytes[0] = 'O';
+    std::this_thread::sleep_for(std::chrono::duration<double>(period_s));
+    if (has_user) {
+      EXPECT_FALSE(unpacked.verify_unpacked_files());
+      EXPECT_FALSE(cache_.open(packed.get_bundle().manifest_digest)->verify_unpacked_files());
+    }
+    EXPECT_EQ(read_table(*unpack_bundle(cache_, packed)), "old");
+  }
+}
+
+// The known issue wrong-720. The changed digest stands for a changed file.
+TEST_F(BundleCacheTest, DISABLED_ReadsLargeLayerBeforeEachResult) {
+  const PackedBundle packed = pack_table(std::string(200'000'000, 'a'));
+  const UnpackedBundle unpacked = *unpack_bundle(cache_, packed);
+  Manifest manifest = packed.get_bundle().model_layer;
+  TreeVerifier verifier(manifest, unpacked.get_model_directory(), TreeScope::kUnpackedLayer);
+  ASSERT_TRUE(verifier.verify());
+  std::ranges::find(manifest.entries, "slab.d/table", &ManifestEntry::path)->chunk_digests[0][0] ^=
+      1;
+  EXPECT_FALSE(verifier.verify()) << "the corruption is missed";
 }
 
 TEST_F(BundleCacheTest, RecoversFromCrashWhileUnpacking) {

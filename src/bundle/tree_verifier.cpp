@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
 #include "common/file.h"
+#include "common/steady_time.h"
 #include "common/utf8.h"
 
 namespace parareal {
@@ -133,13 +135,28 @@ Digest compute_tree_signature(const Manifest& manifest, const fs::path& root, Tr
   return builder.finish();
 }
 
+double compute_next_hash_time_s(const Manifest& manifest, double duration_s) {
+  constexpr double kPeriodsPerDuration = 50;
+  constexpr double kDurationSPerByte = 1e-9;
+  constexpr double kDurationSPerEntry = 1e-5;
+  const double estimated_duration_s =
+      kDurationSPerByte * static_cast<double>(compute_content_size_bytes(manifest)) +
+      kDurationSPerEntry * static_cast<double>(manifest.entries.size());
+  // One stall of the host must not postpone the next call for long.
+  return get_steady_time_s() + kPeriodsPerDuration * std::clamp(duration_s, estimated_duration_s,
+                                                                10 * estimated_duration_s);
+}
+
 Result<void> TreeVerifier::verify() {
   const std::lock_guard lock(mutex_);
   const Digest signature = compute_tree_signature(manifest_, root_, scope_, declared_directories_);
-  if (signature == verified_signature_) return {};
-  if (signature != known_signature_)
+  if (const double start_time_s = get_steady_time_s();
+      start_time_s >= next_hash_time_s_ ||
+      (signature != verified_signature_ && signature != known_signature_)) {
     RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_, declared_directories_));
-  if (!verified_signature_.empty()) {
+    next_hash_time_s_ = compute_next_hash_time_s(manifest_, get_steady_time_s() - start_time_s);
+  }
+  if (!verified_signature_.empty() && signature != verified_signature_) {
     return make_error(ErrorCode::kDataLoss,
                       "a file of the model's bundle under {} was rewritten while it was in use",
                       root_.string());

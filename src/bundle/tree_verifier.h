@@ -25,6 +25,11 @@ Digest compute_tree_signature(const Manifest& manifest, const std::filesystem::p
                               TreeScope scope,
                               const DeclaredDirectories& declared_directories = {});
 
+// A disk's corruption changes no signature. Returns the steady time from which a tree that counts
+// as verified now needs verify_tree again, so that this takes at most 2% of the time. `duration_s`
+// is that of the last call, if this process has made it.
+double compute_next_hash_time_s(const Manifest& manifest, double duration_s = 0);
+
 // Verifies a tree that other processes can modify. Thread-safe.
 class TreeVerifier {
  public:
@@ -38,9 +43,9 @@ class TreeVerifier {
         known_signature_(std::move(known_signature)),
         declared_directories_(std::move(declared_directories)) {}
 
-  // Succeeds if the tree has matched the manifest ever since the first successful call, which alone
-  // reads the files, unless they have `known_signature`. A file that was modified and then restored
-  // fails too.
+  // Succeeds if the tree has matched the manifest ever since the first successful call. That call
+  // reads the files, unless they have `known_signature`, and so does each one after
+  // compute_next_hash_time_s. A file that was modified and then restored fails too.
   Result<void> verify();
 
  private:
@@ -51,6 +56,7 @@ class TreeVerifier {
   const DeclaredDirectories declared_directories_;
   std::mutex mutex_;
   Digest verified_signature_;
+  double next_hash_time_s_ = compute_next_hash_time_s(manifest_);
 };
 
 }  // namespace parareal

@@ -1,0 +1,24 @@
+# A disk's corruption of an unpacked bundle reaches a result
+
+**Found by** an independent test of the core, run by a model.
+
+**Symptom.** One bit of a command model's table changed on a node's disk, and its page was evicted. The run completed with 26,000 for 20,000 and a bound of 0, and later runs used that layer too.
+
+**Cause.** A layer was hashed once in a process's life. Later checks compared only inodes, sizes and times, which such a change keeps.
+
+**Fix.** A check hashes the layer again once 50 times the duration of that has passed: 50 s for each GB, and 0.5 s for 1,000 files. So each solve that takes longer is followed by a hash, and a model layer of a few
+files is hashed before nearly every result. A worker that finds damage removes the layer's signature, which makes its node hash and replace the layer.
+
+**Cost.** At most 2% of a worker's time, if the hash is no more than ten times slower than 1 GB/s.
+
+**Still open** for solves that are shorter than that period, until its end.
+
+| Option | Why not |
+|---|---|
+| Hash before each result | A layer may have 8 GiB, and a solve may take milliseconds. |
+| Hash only if the device has read since | Any blob or other program makes it read, and NFS, overlayfs and Btrfs have no such counter. |
+| Hash only if the model has read from the disk | Another worker may have read the damaged page into the cache. |
+
+A file system with data checksums, such as Btrfs or ZFS, fails the read instead.
+
+**Tests.** `BundleCacheTest.ReplacesLayerThatChangesWithoutItsSignature`, and `test_large_layer_is_hashed_before_each_result`, which is expected to fail.
