@@ -9,11 +9,22 @@
 **Fix.** A launch fails as a fault of its node if the file system has almost no free blocks or inodes at a poll, every 5 ms, or at its end, or if a probe of 64 KiB then cannot be written, as under a quota.
 Only a difference in a variable's chunk format selects the other method; any failed call is an error.
 
-**Rejected.** Tracing the model's writes, which would slow it. So a file system that fills and is freed within one poll, or a user's quota that is freed before the launch ends, is not seen.
+**Quotas.** A quota was probed only at the end, when another launch may have freed it. Each poll now reads the user's and the group's quota with `quotactl_fd`, which needs Linux 5.14.
+The test replaces that call; no real quota was tried. A probe that writes at each poll was rejected: it would itself take the model's last blocks and then free them.
 
-**Still open.** The kernel keeps no count of failed writes, so only a tracer sees one. It would stop the model at each write, and conflict with suspension and with the detection of stopped processes.
-A model that leaves a file short on purpose gives the same files and exit code. A repeated launch would tell them apart, at twice the work. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
+**Failed attempt: a tracer.** The kernel keeps no count of failed writes, so only a tracer sees one. A prototype stopped the model at `write` and six related calls, with seccomp and `ptrace`.
 
-**Cost.** 200 calls of `statvfs` a second. A node with under 8 MiB and 1% free runs no launch.
+| Model | Outcome |
+|---|---|
+| That of the expected failure | Detected, once a short write counted too: its only write returns 4,096 and no error. |
+| gfortran, 100,000 flushed lines | 2.3 to 2.5 s instead of 0.14 to 0.18 s, in three runs on a busy host |
+| An empty program with `-fsanitize=address` | Fails: "LeakSanitizer does not work under ptrace". |
 
-**Test.** `test_launch_on_a_full_file_system_fails`, `CanonicalFileTest.ReportsAFailedWriteInsteadOfChoosingAnotherLayout`.
+So it would slow or break valid models on every node, for a fault that needs the last 8 MiB to be filled and freed within 5 ms.
+
+**Still open.** That short form, and a quota that only a file server knows. A model that leaves a file short on purpose gives the same files and exit code, so no check of them can tell.
+A repeated launch would, at twice the work. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
+
+**Cost.** 200 polls a second, of five system calls each. A node with under 8 MiB and 1% free runs no launch.
+
+**Test.** `test_launch_on_a_full_file_system_fails`, `test_quota_that_is_freed_before_the_end_fails_the_launch`, `CanonicalFileTest.ReportsAFailedWriteInsteadOfChoosingAnotherLayout`.

@@ -3,17 +3,16 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/statvfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 
 #include "common/steady_time.h"
 #include "host/channel.h"
 #include "host/child_process.h"
 #include "host/embedded_files.h"
+#include "host/free_space.h"
 #include "host/scratch_directory.h"
 
 namespace parareal {
@@ -24,33 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr int kMonitorPeriodMs = 1000;
 constexpr int kSpacePollPeriodMs = 5;
-// A file system refuses writes before its last block is used.
-constexpr uint64_t kMinFreeSizeBytes = uint64_t{8} << 20;
-constexpr uint64_t kMinFreeInodeCount = 8;
-constexpr size_t kProbeSizeBytes = size_t{64} << 10;
-
-// Many programs, such as those of gfortran, ignore a failed write and report success.
-Result<void> check_free_space(const fs::path& directory) {
-  struct statvfs status{};
-  if (statvfs(directory.c_str(), &status) != 0) return make_errno_error("stat", directory);
-  const uint64_t free_size_bytes = status.f_bavail * status.f_frsize;
-  if (free_size_bytes >= std::min(kMinFreeSizeBytes, status.f_blocks * status.f_frsize / 100) &&
-      (status.f_files == 0 || status.f_favail >= kMinFreeInodeCount)) {
-    return {};
-  }
-  return make_error(ErrorCode::kResourceExhausted,
-                    "the file system of TMPDIR={} was full, with {} free bytes and {} free inodes, "
-                    "so the command's files may be incomplete",
-                    directory.parent_path().string(), free_size_bytes, status.f_favail);
-}
-
-// statvfs does not show a user's quota.
-Result<void> check_quota(const fs::path& directory) {
-  const fs::path path = add_temporary_suffix(directory / "probe");
-  const Result<void> outcome = write_new_file(path, std::vector<std::byte>(kProbeSizeBytes));
-  unlink(path.c_str());
-  return outcome;
-}
 
 // Its cause may be a passing limit of this host, so it is no refusal of the job.
 Result<void> check_host(const ModelImage& image) {
@@ -112,7 +84,7 @@ Result<void> run_host(const ModelImage& image, const ModelCommand& command,
   const int wait_status = wait_for_exit(*child);
   RETURN_IF_ERROR(outcome);
   RETURN_IF_ERROR(check_free_space(output_path.parent_path()));
-  RETURN_IF_ERROR(check_quota(output_path.parent_path()));
+  RETURN_IF_ERROR(probe_free_space(output_path.parent_path()));
   if (wait_status == 0) return {};
   RETURN_IF_ERROR(check_host(image));
   return make_error(ErrorCode::kModelFailure, "the command {}",

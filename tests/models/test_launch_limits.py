@@ -11,11 +11,25 @@ import pytest
 from support import faults
 from support.command_models import write_command_job
 from support.harness import Client, Cluster, wait_until
-from support.model_builders import SLAB_JOB, compile_slab_plugin
-from support.shell_models import write_job
+from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from support.shell_models import run_serial, write_job
 from support.stack_models import requires_unlimited_memory, run_with_limits, write_thread_job
 
 MIB = 1 << 20
+
+# Replaces quotactl_fd. Of a quota of 1 GiB, FREE_KIB are free while the launch has a file "filler".
+QUOTA_SOURCE = """#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <sys/quota.h>
+#include <sys/syscall.h>
+int faccessat(int, const char*, int, int);
+long syscall(long number, long a, long b, long c, long d, long e, long f) {
+  if (number != SYS_quotactl_fd)
+    return ((long (*)())dlsym(RTLD_NEXT, "syscall"))(number, a, b, c, d, e, f);
+  const long used_kib = faccessat(a, "run/filler", 0, 0) == 0 ? (1 << 20) - FREE_KIB : 0;
+  *(struct dqblk*)d = (struct dqblk){.dqb_bhardlimit = 1 << 20, .dqb_curspace = used_kib << 10};
+  return 0;
+}"""
 
 requires_large_stack = pytest.mark.skipif(
     0 <= resource.getrlimit(resource.RLIMIT_STACK)[1] < 512 * MIB,
@@ -110,6 +124,18 @@ def test_netcdf_files_are_read_under_a_file_size_limit(client: Client, tmp_path:
     set_limit = make_limit_setter(resource.RLIMIT_FSIZE, 8 * MIB)
     client.run("serial", job_path, "--raw", tmp_path / "result", preexec_fn=set_limit)
     assert b"Friday" not in (tmp_path / "result/slice_00000/state/a.nc").read_bytes()
+
+
+@pytest.mark.parametrize(("free_kib", "exit_code"), [(4, 2), (9000, 0), (-4, 0)])
+def test_quota_that_is_freed_before_the_end_fails_the_launch(
+    free_kib: int, exit_code: int, tmp_path: Path
+) -> None:
+    """A hard limit that the usage exceeds is not enforced."""
+    compile_library(tmp_path / "quota.so", QUOTA_SOURCE, f"-DFREE_KIB=({free_kib})")
+    script = "echo > filler; sleep 1; rm filler; echo $2 > restart.txt"
+    job_path = write_job(tmp_path, script, {}, steps=1, slices=1)
+    error = run_serial(job_path, exit_code, LD_PRELOAD=str(tmp_path / "quota.so"))
+    assert ("the quota of TMPDIR" in error) == (exit_code != 0)
 
 
 def test_full_temporary_directory_refuses_no_job(
