@@ -1,6 +1,8 @@
 #include "transport/tls_context.h"
 
+#include <openssl/hmac.h>
 #include <openssl/pem.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 
@@ -83,6 +85,20 @@ OpensslPointer<SSL> TlsContext::create_session() const {
   OpensslPointer<SSL> session(SSL_new(context_.get()), SSL_free);
   CHECK(session != nullptr, "SSL_new failed: {}", take_openssl_error());
   return session;
+}
+
+std::string TlsContext::compute_mac(std::string_view message) const {
+  const std::scoped_lock lock(mutex_);
+  unsigned char* key = nullptr;
+  const int key_size_bytes = i2d_PrivateKey(SSL_CTX_get0_privatekey(context_.get()), &key);
+  std::string mac(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(key_size_bytes > 0 &&
+            HMAC(EVP_sha256(), key, key_size_bytes,
+                 reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                 reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr,
+        "HMAC failed: {}", take_openssl_error());
+  OPENSSL_clear_free(key, key_size_bytes);
+  return mac;
 }
 
 }  // namespace parareal

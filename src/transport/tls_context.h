@@ -25,6 +25,8 @@ class TlsContext {
   Result<void> reload(const std::filesystem::path& certificate_file,
                       const std::filesystem::path& key_file);
   OpensslPointer<SSL> create_session() const;
+  // HMAC-SHA256 of `message` under the private key, which only nodes have.
+  std::string compute_mac(std::string_view message) const;
 
  private:
   TlsContext();

@@ -76,8 +76,8 @@ class TlsTransport final : public Transport {
   asio::awaitable<void> deliver_gang_connection(std::string address, uint64_t member_id,
                                                 SocketHandler handle_socket) {
     if (context_.options.has_shared_memory_links) {
-      if (auto socket = open_local_gang_connection(address, member_id))
-        co_return handle_socket(*std::move(socket));
+      auto socket = co_await open_local_gang_connection(context_, address, member_id);
+      if (socket) co_return handle_socket(*std::move(socket));
     }
     try {
       FileDescriptor socket = co_await open_gang_connection(context_, address, member_id);
