@@ -34,3 +34,6 @@ which would cost a request per run; the list of unfinished ancestors is empty fo
 until all ancestors have ended would make a branch of a held spin-up wait forever, and a record does not know its descendants, which may have expired. A failed run that 0.5.0 has deleted left no code.
 
 **Tests.** `test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery` and `PredecessorReaderTest`.
+
+**A second look at that argument.** It holds for a fetched file, for a continuation that has expired, and for what 0.5.0 deleted. It is no proof for a confirmed delivery whose run is still stored:
+its holder could keep reading the unfinished ancestors, and rewrite the store's metadata. That needs a delivery state after "confirmed", and a rule for a store that the user has since moved or changed. It has not been attempted.

@@ -98,3 +98,10 @@ libtirpc, libbsd and libattr. No symbol table tells such a library from one whos
 of libc's functions, as in the 9.3e-268 above. That is now refused in the packaged dependencies of a model's libraries; see `BundleBuilderTest.RefusesPackagedVariableThatIsAFunctionOfLibc`.
 
 **What remains.** Functions, and variables of the same kind, in packaged libraries. A library that Python opens is bound exactly as in a plain interpreter, and the attempts above show what rebinding it breaks.
+
+**Failed attempt: `RTLD_DEEPBIND`.** The host has none of the objections of [promise-9](promise-9-libc-symbols.md), so it was tried again, in a small program that loads a plug-in as the host does.
+A linked library's own `gamma` then gave 7 instead of 0.693. But a plug-in that links an allocator, which runs today on libc's, aborted in `free(strdup("x"))`: libc allocates with its own `malloc`, and the plug-in
+frees with the other. It would also change the bits of stored runs whose libraries replace `exp` or `sin` on purpose.
+
+**Why no check can end it.** A library that replaces `gamma` on purpose and one that means another function have the same symbol table, and differ only in what their code computes.
+For a library that Python opens, the expected failure gives the same 0 in a plain interpreter, so any other value would break the rule that a bundle runs what the user's own interpreter would.
