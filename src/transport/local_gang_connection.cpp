@@ -57,7 +57,7 @@ asio::awaitable<std::string> receive_packet(std::shared_ptr<Descriptor> socket, 
                                             std::chrono::milliseconds timeout) {
   asio::steady_timer timer(socket->get_executor(), timeout);
   timer.async_wait([socket](boost::system::error_code error) {
-    if (!error) socket->cancel(error);
+    if (!error && socket->is_open()) socket->cancel();
   });
   std::string packet(size_bytes, '\0');
   for (boost::system::error_code error;;) {
