@@ -14,9 +14,9 @@ def test_four_of_seven_nodes_accept_submission():
 
 
 @known_issue("hang-37")
-def test_two_of_three_nodes_deny_unknown_run():
+def test_three_of_five_nodes_deny_unknown_run():
     run_disabled_simulator_test(
-        "RecordQuorumTest.DISABLED_BareMajorityDeniesAnUnknownRun",
+        "RecordQuorumTest.DISABLED_ThreeOfFiveNodesDenyAnUnknownRun",
         FAILURE_MESSAGE,
     )
 

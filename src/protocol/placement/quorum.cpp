@@ -135,6 +135,12 @@ void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up, bool k
   }
 }
 
+bool Quorum::has_two_of_three_caught_up() const {
+  return voters_.size() == 3 && std::ranges::all_of(voters_, &Voter::is_stable) &&
+         bounds_.size() == 1 && bounds_[0].min_group_size == 3 && bounds_[0].max_group_size == 3 &&
+         std::ranges::count_if(voters_, has_caught_up_answer) >= 2;
+}
+
 bool Quorum::covers_all_groups(Purpose purpose) const {
   if (std::ranges::all_of(voters_, [&](const Voter& voter) {
         return voter.has_answered || membership_->is_retired(voter.node);

@@ -50,6 +50,9 @@ class Quorum {
   bool is_met() const { return covers_all_groups(Purpose::kCreation); }
   // As is_met, but every majority must contain two answering voters, even in a small group.
   bool tolerates_old_disk() const { return covers_all_groups(Purpose::kDenial); }
+  // Whether the only group has three voters, of which two have answered and caught up. A catch-up
+  // there has heard both others, so neither has forgotten an acknowledged run.
+  bool has_two_of_three_caught_up() const;
   // Whether an answering voter remembers each creation that is_met has allowed. That takes fewer
   // answers than is_met, since two such sets need not intersect each other.
   bool covers_creations() const { return covers_all_groups(Purpose::kListing); }

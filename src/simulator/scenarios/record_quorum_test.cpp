@@ -431,7 +431,7 @@ TEST_F(RecordQuorumTest, OldDisksForgetNoCreationAfterAFullRestartWithThreeAbsen
   EXPECT_TRUE(is_retryable(submit_run(2)));
 }
 
-// tests/known_issues/test_creation_quorum.py runs the next five tests, and expects them to fail.
+// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
 TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss) {
   form_cluster(15, 3);
   restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
@@ -448,9 +448,9 @@ TEST_F(RecordQuorumTest, DISABLED_BareMajorityOfALargeOddGroupAcceptsASubmission
   EXPECT_TRUE(submit_run(0).has_run()) << "the request awaits absent nodes";
 }
 
-TEST_F(RecordQuorumTest, DISABLED_BareMajorityDeniesAnUnknownRun) {
-  form_cluster(3, 3);
-  crash_nodes({2});
+TEST_F(RecordQuorumTest, DISABLED_ThreeOfFiveNodesDenyAnUnknownRun) {
+  form_cluster(5, 5);
+  crash_nodes({3, 4});
   run_for(20s);
   EXPECT_FALSE(is_retryable(get_run(0))) << "the request awaits absent nodes";
 }
@@ -467,6 +467,17 @@ TEST_F(RecordQuorumTest, DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoS
   start_nodes({5});
   run_for(20s);
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
+}
+
+TEST_F(RecordQuorumTest, TwoOfThreeNodesDenyAnUnknownRunUnlessOneHasRestarted) {
+  form_cluster(3, 3);
+  crash_nodes({2});
+  run_for(20s);
+  EXPECT_TRUE(has_error(get_run(0), ErrorCode::kNotFound));
+  crash_nodes({1});
+  start_nodes({1});
+  run_for(20s);
+  EXPECT_TRUE(is_retryable(get_run(0)));
 }
 
 // The parameter is the node that gets a new disk: one in a domain of 3, 2 and 1 nodes.
