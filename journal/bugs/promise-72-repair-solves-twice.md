@@ -12,3 +12,16 @@ of the next slice, which replayed the first. Both solved the same slice, and the
 **Cost.** None measured. A lost state of a sequential run takes one solve instead of up to two.
 
 **Test.** That test has its exact assertion again, and now also counts repeated launches.
+
+## A former owner's tasks
+
+**Found by** the simulator's seeds 900011353 and 901020915, and traced in their event logs at 2d5f7679.
+
+**Cause.** In both, the slice had moved, and its former owner kept a task, as it should until the slice is saved. No neighbour sends it the run's progress any more, and it polled only every 20 intervals.
+One then lent the saved slice's solve as a hedge, and the other started a queued task 13 intervals after the save.
+
+**Fix.** A former owner with a task polls at every interval.
+
+**Cost.** One query per interval and run from such a node. A task can still start in the 2 intervals that it needs to learn of the save, which the checker allows.
+
+**Test.** `FormerOwnerTest.EndsItsTaskSoonAfterTheSliceIsSaved`. The seeds themselves do not survive a change of the protocol.

@@ -285,6 +285,10 @@ bool Run::is_slice_saved(int slice_index) const {
   return slice_index < progress_.saved_count() || context_.catalog.has_ended(run_id_);
 }
 
+bool Run::is_slice_on_demand(int slice_index) const {
+  return is_slice_saved(slice_index) || context_.catalog.is_held(run_id_);
+}
+
 bool Run::is_slice_obsolete(int slice_index) const { return is_slice_saved(slice_index + 1); }
 
 void Run::poll_progress(Intervals period) {

@@ -102,6 +102,9 @@ class Run {
   pb::Envelope make_envelope(int slice_index) const;
   // Also true once the run has ended.
   bool is_slice_saved(int slice_index) const;
+  // Whether the slice is computed only as a replay. So is an unsaved one of a held run, which the
+  // replay of a later, recorded slice may need.
+  bool is_slice_on_demand(int slice_index) const;
   // Whether the slice's successor is saved too, and so needs neither its messages nor its blobs.
   bool is_slice_obsolete(int slice_index) const;
 

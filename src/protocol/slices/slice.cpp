@@ -91,7 +91,10 @@ void Slice::record_demand(const pb::Envelope& message) {
 
 void Slice::handle_prompt() {
   predecessor_link_.handle_prompt();
-  if (!is_saved() || context_.catalog.has_ended(run_->get_id())) return;
+  if (!is_saved() || context_.catalog.has_ended(run_->get_id()) ||
+      context_.catalog.is_held(run_->get_id())) {
+    return;
+  }
   // Either the sender's replica is outdated, which a confirmation corrects, or the record has lost
   // the slice.
   run_->report({}, [](bool /*is_recorded*/) {});
@@ -111,6 +114,9 @@ void Slice::handle_tick() {
   detect_stall();
   renew_former_owners();
   if (context_.work_deadline && !has_handed_over()) handover_.send_blobs(list_handover_blobs());
+  // No neighbour tells a former owner that the slice is saved, and that its tasks are useless.
+  if (!was_owner_ && !is_saved() && computation_->has_tasks())
+    return run_->poll_progress(kRetryPeriod);
   const bool awaits_progress =
       computation_->get_output().certificate || is_beyond_backlog() || must_wait_for_space();
   // A long backlog must not flood the holders that it waits for.
@@ -288,7 +294,7 @@ bool Slice::lacks_requested_blob() const {
 }
 
 bool Slice::is_saved() const {
-  return run_->is_slice_saved(slice_index_) || recorded_at_ != kDistantPast ||
+  return run_->is_slice_on_demand(slice_index_) || recorded_at_ != kDistantPast ||
          lookup_.has_slice(slice_index_);
 }
 

@@ -40,7 +40,7 @@ void PredecessorLink::handle_push(const pb::SlicePush& push) {
 
 bool PredecessorLink::poll_saved_predecessor() {
   if (!lookup_.has_slice(predecessor_index_)) {
-    if (!run_.is_slice_saved(predecessor_index_) && !was_prompted_) return false;
+    if (!run_.is_slice_on_demand(predecessor_index_) && !was_prompted_) return false;
     // The latest answer may predate the save.
     if (!std::exchange(has_renewed_answer_, true)) lookup_.expire_answer();
   }

@@ -410,6 +410,43 @@ TEST(RepairTest, SmallStateIsSentOnceOverALinkOnWhichItOutlastsManyCalls) {
 }
 
 // tests/known_issues/test_recovery_limits.py runs this test, and expects it to fail.
+TEST(RepairTest, HeldRunRecomputesASliceBeyondAGapInItsRecord) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  std::vector<Digest> digests;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    const pb::SavedSlice& slice = envelope.record_report().saved_slice();
+    if (slice.has_certificate() && slice.certificate().slice_index() == 1)
+      digests = {slice.certificate().start_state().digest(), slice.certificate().output().digest()};
+    return !envelope.has_copy_request() || envelope.copy_request().slice_index() > 0;
+  });
+  scenario.submit_job();
+  cluster.wait_until_clear([&] { return digests.empty() ? "slice 1 is not reported" : ""; }, 1min);
+  scenario.get_loop().run_for(1s);
+  ASSERT_TRUE(cluster.execute_request(make_hold_request(scenario.get_status(), true)).has_run());
+  scenario.get_loop().run_for(1min);
+  cluster.get_network().set_filter({});
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.crash(CrashKind::kProcess);
+    for (const Digest& digest : digests) {
+      if (node.get_disk().find_blob(digest)) node.get_disk().corrupt_blob(digest);
+    }
+    node.start();
+  }
+  scenario.get_loop().run_for(5min);
+  for (const Digest& digest : digests) {
+    const auto has_copy = [&](SimulatedNode& node) {
+      return node.get_disk().has_durable_blob(digest);
+    };
+    EXPECT_GE(std::ranges::count_if(cluster.get_nodes(), has_copy), kRequiredCopyCount);
+  }
+  EXPECT_EQ(scenario.get_status().accepted_count(), 0);
+  cluster.execute_request(make_hold_request(scenario.get_status(), false));
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RepairTest, DISABLED_LastStartStateOfACompleteRunIsNotReplayedFromTheFirstSlice) {
   RepairScenario scenario({.problem = {.step_count = 6400, .slice_count = 64}});
   const pb::Blob& start_state = scenario.status.slices().rbegin()->certificate().start_state();

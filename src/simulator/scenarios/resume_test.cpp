@@ -148,6 +148,26 @@ TEST_P(ResumeTest, DrainMovesTheCheckpoints) {
   EXPECT_THAT(repeated_indexes_, IsEmpty());
 }
 
+TEST(FormerOwnerTest, EndsItsTaskSoonAfterTheSliceIsSaved) {
+  Scenario scenario({.problem = {.step_count = 6400, .slice_count = 64, .tolerance = 0}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  SimulatedNode* owner = nullptr;
+  cluster.set_task_observer([&](const TaskStart& start) {
+    if (owner) return;
+    owner = &scenario.get_node(start.node_index);
+    owner->set_worker_defect(WorkerDefect::kHangs);
+  });
+  scenario.submit_job();
+  scenario.get_loop().run_for(500ms);
+  ASSERT_NE(owner, nullptr);
+  cluster.execute_request(make_mode_request(owner->get_name(), pb::NODE_MODE_DRAINING));
+  ASSERT_GT(owner->get_processor().get_task_count(), 0);
+  scenario.wait_until_accepted(1);
+  scenario.get_loop().run_for(3s);
+  EXPECT_EQ(owner->get_processor().get_task_count(), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST_P(ResumeTest, RepairRestoresTheCopiesOfACheckpoint) {
   wait_until_saved(13);
   block_saving(true);
