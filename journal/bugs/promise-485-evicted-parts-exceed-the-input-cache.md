@@ -8,6 +8,10 @@ The metric `input_cache_bytes` does not count these files. With 62 MiB of usable
 **Cause.** `PartCache::evict_part` subtracts a part's size at once, but `BlobStore::remove` only unpublishes it. `BlobMaintainer` erases the file in its next interval of 1 s.
 The excess is thus what the node fetches in that time.
 
-**Status.** Open. A fix would wake the collection at an eviction, or count a part until its file is gone.
+**Fix.** Before the store writes a blob of 32 KiB to 32 MiB, it unlinks removed blobs of that total size, and counts their space as free. An eviction precedes the transfer that needs its space.
 
-**Test.** `test_files_of_parts_stay_within_the_input_cache` is an expected failure.
+**Rejected.** Waking the maintainer's thread at an eviction. That passed the test, but an fsync or a busy host delays the thread while the fetches go on.
+
+**Cost.** The unlink moves into the transfer while removed blobs exist. A file that a worker still reads stays until it has been read.
+
+**Tests.** `BlobStoreTest.NewBlobsReplaceTheFilesOfRemovedOnesBeforeAnyCollection` and `test_files_of_parts_stay_within_the_input_cache`.

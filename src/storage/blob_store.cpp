@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <ranges>
 
 #include "common/large_blob.h"
 #include "common/limits.h"
@@ -18,6 +19,10 @@ namespace {
 // one file system.
 constexpr std::string_view kTemporaryPrefix = "tmp-";
 constexpr size_t kMinCompactedEntryCount = 256;
+// For a smaller blob, an unlink would cost as much as the write.
+constexpr int64_t kMinCollectingSizeBytes = 32 << 10;
+// Bounds the delay of a writer after the removal of many blobs.
+constexpr size_t kMaxVisitedCountPerWriter = 64;
 
 }  // namespace
 
@@ -202,6 +207,8 @@ std::filesystem::path BlobStore::make_temporary_path() {
 
 Result<std::unique_ptr<BlobWriter>> BlobStore::create_writer(const Digest& digest,
                                                              int64_t size_bytes) {
+  if (size_bytes >= kMinCollectingSizeBytes && !is_large_blob(size_bytes))
+    collect_garbage_for_blob(digest, size_bytes);
   RETURN_IF_ERROR(check_free_space(size_bytes));
   const auto writer_digest = std::make_shared<const Digest>(digest);
   {
@@ -329,22 +336,49 @@ void BlobStore::check_files_after_loss() {
   }
 }
 
-void BlobStore::erase_entry_if(const Digest& digest,
-                               const std::function<bool(const Entry&)>& should_erase) {
+int64_t BlobStore::erase_entry_if(const Digest& digest,
+                                  const std::function<bool(const Entry&)>& should_erase) {
   const std::filesystem::path path = get_path(digest);
   // The last close frees the file's pages, which takes milliseconds. It follows the unlock.
   const auto reference = open_file(path, O_PATH);
   const std::lock_guard file_lock(file_mutex_);
+  int64_t size_bytes = 0;
   {
     const std::lock_guard lock(index_mutex_);
     const auto entry = entries_.find(digest);
-    if (entry == entries_.end() || !should_erase(entry->second)) return;
-    stored_bytes_ -= entry->second.blob->size_bytes;
+    if (entry == entries_.end() || !should_erase(entry->second)) return 0;
+    size_bytes = entry->second.blob->size_bytes;
+    stored_bytes_ -= size_bytes;
     entries_.erase(entry);
     unpublished_digests_.erase(digest);
     unreadable_digests_.erase(digest);
   }
   unlink(path.c_str());
+  return size_bytes;
+}
+
+int64_t BlobStore::erase_if_garbage(const Digest& digest) {
+  // With the index locked, a use count of 1 cannot increase.
+  return erase_entry_if(digest, [&](const Entry& entry) {
+    return unpublished_digests_.contains(digest) && entry.blob.use_count() == 1;
+  });
+}
+
+void BlobStore::collect_garbage_for_blob(const Digest& digest, int64_t size_bytes) {
+  std::vector<Digest> digests;
+  std::unique_lock lock(index_mutex_);
+  for (const Digest& other : unpublished_digests_ | std::views::take(kMaxVisitedCountPerWriter)) {
+    const BlobHandle& blob = entries_.at(other).blob;
+    if (other != digest && blob.use_count() == 1 && !is_large_blob(blob->size_bytes))
+      digests.push_back(other);
+  }
+  lock.unlock();
+  int64_t erased_bytes = 0;
+  for (const Digest& other : digests) {
+    if (erased_bytes < size_bytes) erased_bytes += erase_if_garbage(other);
+  }
+  // Only a measurement ends a lack of space, which may have another cause.
+  if (free_bytes_ > 0) free_bytes_ += erased_bytes;
 }
 
 void BlobStore::discard(const BlobHandle& blob, const Error& cause) {
@@ -364,10 +398,7 @@ void BlobStore::collect_garbage() {
   lock.unlock();
   for (const Digest& digest : digests) {
     ++visited_file_count_;
-    // With the index locked, a use count of 1 cannot increase.
-    erase_entry_if(digest, [&](const Entry& entry) {
-      return unpublished_digests_.contains(digest) && entry.blob.use_count() == 1;
-    });
+    erase_if_garbage(digest);
   }
   measure_free_space();
 }

@@ -68,7 +68,8 @@ class BlobStore {
   std::filesystem::path make_temporary_path();
   SpareFiles& get_spare_files() { return spare_files_; }
   IncomingBlobs& get_incoming_blobs() { return incoming_blobs_; }
-  // Starts a temporary file for `commit`. Blocks.
+  // Starts a temporary file for `commit`. For 32 KiB to 32 MiB, it first unlinks removed ones
+  // of its size, so that a cache's files stay within its limit between collections. Blocks.
   Result<std::unique_ptr<BlobWriter>> create_writer(const Digest& digest, int64_t size_bytes);
   // Consumes a verified temporary file. An intact copy in the store is kept instead, since it may
   // have been fsynced. An unreadable one is replaced. Blocks.
@@ -135,7 +136,12 @@ class BlobStore {
   void compact_entries() const;
   BlobHandle insert_unpublished_entry(const BlobFile& file);
   // Unlinks the file of `digest` if `should_erase`, called with the index locked, returns true.
-  void erase_entry_if(const Digest& digest, const std::function<bool(const Entry&)>& should_erase);
+  // Returns the file's size, or else 0.
+  int64_t erase_entry_if(const Digest& digest,
+                         const std::function<bool(const Entry&)>& should_erase);
+  // As erase_entry_if, for a file that is neither published nor pinned.
+  int64_t erase_if_garbage(const Digest& digest);
+  void collect_garbage_for_blob(const Digest& digest, int64_t size_bytes);
 
   const std::filesystem::path directory_;
   const FileDescriptor directory_file_;

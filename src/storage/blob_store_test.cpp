@@ -142,6 +142,17 @@ TEST_F(BlobStoreTest, RemovedBlobIsUnlinkedOnceItIsNotPinned) {
   EXPECT_THAT(losses.get_values(), IsEmpty());
 }
 
+TEST_F(BlobStoreTest, NewBlobsReplaceTheFilesOfRemovedOnesBeforeAnyCollection) {
+  const BlobHandle pinned_blob = add_blob(content_);
+  store->remove(digest_);
+  for (int seed = 2; seed < 10; ++seed) {
+    const Digest digest = add_blob(generate_content(content_.size(), seed))->digest;
+    EXPECT_EQ(count_files(), 2);
+    store->remove(digest);
+  }
+  EXPECT_TRUE(store->verify(pinned_blob));
+}
+
 TEST_F(BlobStoreTest, DelayedUnlinkSparesABlobThatWasAddedAgain) {
   add_blob(content_);
   store->remove(digest_);

@@ -1,5 +1,6 @@
 """Compute nodes fetch the parts of a data set from each other, into caches of any size."""
 
+import os
 import re
 import signal
 import urllib.request
@@ -72,6 +73,25 @@ def test_task_reads_more_than_the_cache_holds(
     wait_until(lambda: max(map(get_stored_bytes, nodes)) <= limit_bytes)
     assert sum_metrics(cluster, nodes)["input_fetched_bytes_total"] >= sum(sizes_bytes.values())
     assert_no_faulty_node(cluster)
+
+
+def test_files_of_parts_stay_within_the_input_cache(
+    storage_cluster: Cluster, tmp_path: Path
+) -> None:
+    sizes_bytes = list_blobs(storage_cluster)
+    (node,) = start_compute_nodes(storage_cluster, 1, "--input-cache-mib", 16)
+    job_path = write_forced_job(tmp_path, INPUTS, steps=STEP_COUNT, slices=2)
+    run_id = storage_cluster.submit(job_path)
+    samples_bytes = []
+
+    def sample_until_complete() -> bool:
+        names = [name for _, _, file_names in os.walk(node.directory) for name in file_names]
+        samples_bytes.append(sum(sizes_bytes.get(name, 0) for name in names))
+        return storage_cluster.get_status(run_id)["state"] == "complete"
+
+    wait_until(sample_until_complete)
+    # The parts for which a worker waits are always admitted: here at most 4, 2 and 1 MiB.
+    assert 0 < max(samples_bytes) <= (16 + 7) << 20
 
 
 def test_node_fetches_only_the_parts_of_its_steps(storage_cluster: Cluster, tmp_path: Path) -> None:
