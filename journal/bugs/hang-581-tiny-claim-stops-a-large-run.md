@@ -13,4 +13,4 @@
 ## A regression
 
 That margin was one state smaller than before beside a claim of one state, and `SmallCacheTest` stalled with `reduced_chain_1_split`. The margin is now twice the other claims, up to two states, which is
-the former one for states of equal size. The stall was not traced further.
+the former one for states of equal size. The stall had [another cause](hang-860-backoff-of-an-advancing-slice.md), which that margin only hid for one seed.

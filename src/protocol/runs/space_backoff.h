@@ -11,8 +11,8 @@
 
 namespace parareal {
 
-// An attempt lasts until the node leaves the run for lack of disk space. The first one shares the
-// disk with the run's later slices, so only the following ones delay the next.
+// An attempt lasts until the node leaves the run for lack of disk space. It shares the disk with
+// the run's other slices, so it delays the next one only if it got no further than an earlier one.
 class SpaceBackoff {
  public:
   // Call these while the first unsaved slice, `slice_index`, is on this node.
@@ -27,9 +27,12 @@ class SpaceBackoff {
   void record_exhaustion(const Runtime& runtime, int slice_index, int64_t slice_bytes) {
     if (slice_index != slice_index_ || started_at_ == kDistantPast) return;
     const Duration attempt_time = runtime.get_time() - std::exchange(started_at_, kDistantPast);
-    if (++exhaustion_count_ == 1) return;
+    if (slice_bytes > max_slice_bytes_) {
+      max_slice_bytes_ = slice_bytes;
+      return;
+    }
     // Other runs may have taken the rest. The margin grows, in case this run has.
-    sufficient_bytes_ = slice_bytes * (exhaustion_count_ + 2) / 4;
+    sufficient_bytes_ = slice_bytes * (++repetition_count_ + 3) / 4;
     retry_time_ = runtime.get_time() +
                   std::max(runtime.get_duration(kMinDelay), kDelayPerAttemptTime * attempt_time);
   }
@@ -46,7 +49,8 @@ class SpaceBackoff {
   static constexpr int kDelayPerAttemptTime = 8;
 
   int slice_index_ = -1;
-  int exhaustion_count_ = 0;
+  int repetition_count_ = 0;  // Of the attempts that got no further.
+  int64_t max_slice_bytes_ = 0;
   int64_t max_free_bytes_ = 0;
   int64_t sufficient_bytes_ = 0;
   Instant started_at_ = kDistantPast;  // Of the attempt in progress.

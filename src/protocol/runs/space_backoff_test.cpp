@@ -34,6 +34,15 @@ TEST_F(SpaceBackoffTest, SliceThatFillsTheDiskWaitsForMoreSpaceOrTheDelay) {
   EXPECT_FALSE(must_wait(kDiskBytes));
 }
 
+TEST_F(SpaceBackoffTest, SliceThatAdvancesInEachAttemptDoesNotWait) {
+  for (const int64_t slice_bytes : {12, 21, 22}) {
+    exhaust_disk(slice_bytes);
+    EXPECT_FALSE(must_wait(4));
+  }
+  exhaust_disk(21);
+  EXPECT_TRUE(must_wait(4));
+}
+
 TEST_F(SpaceBackoffTest, SliceThatSharedTheDiskResumesOnceItFitsButNotForEver) {
   for (int count = 0; count < 2; ++count) exhaust_disk(8);
   EXPECT_TRUE(must_wait(8));

@@ -121,6 +121,19 @@ TEST(StateSpaceTest, ManyRunsShareSmallCaches) {
     expect_completion(scenario, std::to_string(index), 30min);
 }
 
+TEST(StateSpaceTest, SliceThatBarelyFitsAndKeepsAdvancingIsNotDelayed) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    ScenarioOptions options =
+        make_options(make_problem_options({Method::kReducedChain}, /*slice_count=*/12));
+    options.max_tile_count = 4;
+    options.seed = seed;
+    Scenario scenario(options);
+    add_compute_nodes(scenario, 2, /*cache_state_count=*/57);
+    scenario.submit_job();
+    expect_completion(scenario, "scenario", 10min);  // The shortest backoff.
+  }
+}
+
 using SmallCacheTest = testing::TestWithParam<std::tuple<MethodCase, bool>>;
 
 TEST_P(SmallCacheTest, RunCompletes) {
