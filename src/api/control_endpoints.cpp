@@ -21,8 +21,9 @@ void send_update(Service& service, const std::string& run_id, const StateNames& 
   *request.mutable_update_run()->mutable_control() = change;
   *request.mutable_update_run()->mutable_expected_states() = expected_states;
   if (change.has_deadline_at_ms()) {
-    request.mutable_update_run()->mutable_control()->set_is_deadline_infeasible(
-        verdict.is_infeasible);
+    pb::RunControl& control = *request.mutable_update_run()->mutable_control();
+    control.set_is_deadline_infeasible(verdict.is_infeasible);
+    control.set_sampled_step_s(verdict.sampled_step_s);
   }
   const auto handle_answer = [&service, verdict, respond](const pb::ClientResponse& answer) {
     respond_with_run(

@@ -88,20 +88,41 @@ DeadlineVerdict judge_deadline(const Workload& workload, const ForecastInput& ru
                                                fmt::join(causes, ", and ")));
 }
 
+void record_verdict(Workload& workload, ForecastInput run, DeadlineVerdict& verdict) {
+  if (run.sample) verdict.sampled_step_s = run.sample->fine_step_s;
+  run.job.set_is_deadline_infeasible(verdict.is_infeasible);
+  workload.add_pending_run(std::move(run));
+}
+
+// Of two deadlines that two nodes are about to accept, the later claim counts the earlier one.
+void confirm_acceptance(Workload& workload, const ForecastInput& run,
+                        const DeadlineVerdict& verdict,
+                        const std::function<void(const DeadlineVerdict&)>& callback) {
+  const auto judge_again = [&workload, run, callback] {
+    DeadlineVerdict final_verdict = judge_deadline(workload, run);
+    record_verdict(workload, run, final_verdict);
+    callback(final_verdict);
+  };
+  workload.claim_deadline(run, [&workload, run, verdict, callback, judge_again](bool has_others) {
+    if (!has_others || !judge_deadline(workload, run).is_infeasible) return callback(verdict);
+    workload.refresh_pending_runs(judge_again);
+  });
+}
+
 void judge_after_listing(Workload& workload, const ForecastInput& run, std::chrono::seconds max_age,
                          const std::function<void(const DeadlineVerdict&)>& callback) {
   const auto judge_run = [&workload, run, max_age, callback] {
     DeadlineVerdict verdict = judge_deadline(workload, run);
-    if (run.sample) verdict.sampled_step_s = run.sample->fine_step_s;
     // The run may replace one that has just been cancelled through another node.
     if (verdict.is_infeasible && max_age.count() > 0 &&
         workload.get_active_run_count() <= kMaxRelistedRunCount) {
-      return judge_after_listing(workload, run, std::chrono::seconds(0), callback);
+      return workload.refresh_pending_runs([&workload, run, callback] {
+        judge_after_listing(workload, run, std::chrono::seconds(0), callback);
+      });
     }
-    ForecastInput input = run;
-    input.job.set_is_deadline_infeasible(verdict.is_infeasible);
-    workload.add_pending_run(std::move(input));
-    callback(verdict);
+    record_verdict(workload, run, verdict);
+    if (verdict.is_infeasible) return callback(verdict);
+    confirm_acceptance(workload, run, verdict, callback);
   };
   workload.refresh_cache([&workload, judge_run] { workload.sample_untimed_runs(judge_run); },
                          max_age);

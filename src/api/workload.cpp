@@ -23,6 +23,7 @@ constexpr std::chrono::seconds kSampleTimeout{3};
 // The cache has the started runs, and this many from the head of the queue.
 constexpr int kCachedQueuedCount = 64;
 constexpr size_t kMaxQueueGroupCount = 64;
+constexpr size_t kMaxRefreshedPendingCount = 32;
 // A forecast of more runs is reused for this many times as long as it took.
 constexpr size_t kMaxFreshForecastRunCount = 64;
 constexpr int kForecastReuseFactor = 20;
@@ -134,7 +135,64 @@ void Workload::refresh_cache(const std::function<void()>& callback, std::chrono:
 
 void Workload::add_pending_run(ForecastInput input) {
   const std::string run_id = input.run_id;
+  if (const auto entry = active_runs_.find(run_id); entry != active_runs_.end())
+    set_precedence(get_precedence(input.job), entry->second.input.job);
   pending_runs_[run_id] = {std::move(input), std::chrono::steady_clock::now() + kSubmissionTime};
+}
+
+void Workload::claim_deadline(const ForecastInput& input,
+                              const std::function<void(bool)>& callback) {
+  pb::ClientRequest request;
+  pb::ClientRequest::ClaimDeadline& claim = *request.mutable_claim_deadline();
+  pb::RunStatus& run = *claim.mutable_run();
+  run.set_run_id(input.run_id);
+  run.set_accepted_count(input.accepted_count);
+  run.set_work_ratio(input.work_ratio);
+  pb::Job& job = *run.mutable_job() = input.job;
+  // These can be large, and no forecast reads them.
+  job.clear_input_parts();
+  job.clear_input_report();
+  job.clear_state_description();
+  job.clear_model_description();
+  if (input.sample) job.set_sampled_step_s(input.sample->fine_step_s);
+  const auto listing_age = std::chrono::steady_clock::now() - recorded_listing_time_;
+  claim.set_max_age_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(listing_age + kSubmissionTime).count());
+  for (const auto& [run_id, pending_run] : pending_runs_) claim.add_known_run_ids(run_id);
+  const auto has_other_runs = std::make_shared<bool>(false);
+  const auto finish = add_timeout(kRefreshTimeout, [=] { callback(*has_other_runs); });
+  backend_.send_request(request, [this, has_other_runs, finish](const pb::ClientResponse& answer) {
+    for (const pb::RunStatus& other : answer.runs()) {
+      add_pending_run({.job = other.job(),
+                       .run_id = other.run_id(),
+                       .accepted_count = other.accepted_count(),
+                       .work_ratio = other.work_ratio(),
+                       .queue_position = kLastQueuePosition});
+    }
+    *has_other_runs = !answer.runs().empty();
+    finish();
+  });
+}
+
+void Workload::refresh_pending_runs(const std::function<void()>& callback) {
+  if (pending_runs_.empty() || pending_runs_.size() > kMaxRefreshedPendingCount) return callback();
+  std::vector<std::string> run_ids;
+  run_ids.reserve(pending_runs_.size());
+  for (const auto& [run_id, pending_run] : pending_runs_) run_ids.push_back(run_id);
+  const auto count_answer = make_barrier(run_ids.size(), add_timeout(kRefreshTimeout, callback));
+  for (const std::string& run_id : run_ids) {
+    pb::ClientRequest request;
+    request.mutable_get_run()->set_run_id(run_id);
+    backend_.send_request(request, [this, run_id, count_answer](const pb::ClientResponse& answer) {
+      const pb::RunStatus& run = answer.run();
+      if (answer.is_run_deleted() ||
+          (answer.has_run() && (!is_active(run) || run.control().is_held()))) {
+        pending_runs_.erase(run_id);
+        active_runs_.erase(run_id);
+      }
+      count_answer();
+    });
+  }
 }
 
 void Workload::sample_new_run(const ForecastInput& input, const std::function<void()>& callback) {
@@ -163,6 +221,8 @@ void Workload::record_run(const pb::RunStatus& run) {
   ActiveRun& active_run = active_runs_[run.run_id()];
   if (run.has_job()) active_run.input.job = run.job();
   set_precedence(get_precedence(run), active_run.input.job);
+  if (run.control().sampled_step_s() > 0)
+    active_run.input.job.set_sampled_step_s(run.control().sampled_step_s());
   if (run.has_job() && !active_run.input.sample)
     active_run.input.sample = sampler_.find_shared_sample(run.job());
   active_run.is_stalled = !run.stall_cause().empty();

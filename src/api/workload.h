@@ -51,6 +51,13 @@ class Workload {
                      std::chrono::seconds max_age = std::chrono::seconds(10));
   // Counts a run that is about to be submitted or changed, until a later listing has it.
   void add_pending_run(ForecastInput input);
+  // Announces to the other nodes that the deadline of `input` is about to be accepted, and adds the
+  // runs that they have announced as pending ones. Within a second, `callback` gets whether there
+  // were any.
+  void claim_deadline(const ForecastInput& input, const std::function<void(bool)>& callback);
+  // Reads the pending runs, unless they are many, and drops those that have ended or are held.
+  // Calls `callback` within a second.
+  void refresh_pending_runs(const std::function<void()>& callback);
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);
 

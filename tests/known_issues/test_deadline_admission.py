@@ -1,5 +1,6 @@
 """Deadlines that are declined although they can be met, or accepted although they cannot."""
 
+import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -32,13 +33,17 @@ def test_deadline_with_five_percent_of_slack_is_accepted(cluster: Cluster) -> No
 
 
 @known_issue("promise-101", is_race=True)
-def test_two_nodes_accept_only_one_of_two_conflicting_deadlines(cluster: Cluster) -> None:
+def test_two_nodes_accept_one_of_two_deadlines_while_the_first_is_paused(cluster: Cluster) -> None:
     def submit_job(node_index: int) -> bool:
         job = make_deadline_job(15_000)
         response = cluster.post_job(job, f"run-{node_index}", node_index=node_index)
         assert response.status == 200
         return response.body["deadline_accepted"]
 
-    with ThreadPoolExecutor() as executor:
-        verdicts = list(executor.map(submit_job, range(2)))
+    cluster.signal_node(0, signal.SIGSTOP)
+    try:
+        with ThreadPoolExecutor() as executor:
+            verdicts = list(executor.map(submit_job, [1, 2]))
+    finally:
+        cluster.signal_node(0, signal.SIGCONT)
     assert_promise(not all(verdicts), verdicts)

@@ -19,6 +19,11 @@ Precedence get_precedence(const pb::RunSummary& summary, const Message& job) {
   return {precedence.priority, control.deadline_at_ms(), control.is_deadline_infeasible()};
 }
 
+inline double get_sampled_step_s(const pb::RunSummary& summary, const pb::Job& job) {
+  const double step_s = summary.control().sampled_step_s();
+  return step_s > 0 ? step_s : job.sampled_step_s();
+}
+
 // 0 keeps the run until it is deleted.
 inline double get_retention_days(const pb::RunSummary& summary, const pb::Job& job) {
   return summary.control().has_retention_days() ? summary.control().retention_days()

@@ -29,15 +29,18 @@ pb::Problem extract_requirements(const pb::Problem& problem) {
   return requirements;
 }
 
-}  // namespace
-
-double compute_nominal_work(const pb::Job& job) {
+double compute_sampled_work(const pb::Job& job, double sampled_step_s) {
   const pb::Problem& problem = job.problem();
-  if (job.sampled_step_s() > 0)
-    return 1e6 * job.sampled_step_s() * static_cast<double>(problem.step_count());
+  if (sampled_step_s > 0) return 1e6 * sampled_step_s * static_cast<double>(problem.step_count());
   return static_cast<double>(problem.step_count()) *
          std::max(job.step_cost_us(),
                   kStepTimeUsPerStateByte * static_cast<double>(problem.state_size_bytes()));
+}
+
+}  // namespace
+
+double compute_nominal_work(const pb::Job& job) {
+  return compute_sampled_work(job, job.sampled_step_s());
 }
 
 const pb::EnsembleMember* find_ensemble_member(const pb::RunDefinition& definition) {
@@ -82,8 +85,8 @@ void update_index_entry(pb::Register& value) {
   const pb::Job& job = value.definition().job();
   entry.set_requirements(extract_requirements(job.problem()).SerializeAsString());
   entry.set_queue_offset_ms(value.definition().queue_offset_ms());
-  entry.set_queue_round(value.definition().queue_round());
-  entry.set_nominal_work(static_cast<float>(compute_nominal_work(job)));
+  entry.set_nominal_work(
+      static_cast<float>(compute_sampled_work(job, get_sampled_step_s(summary, job))));
 }
 
 bool has_incomplete_index_entry(const pb::Register& value) {

@@ -162,6 +162,7 @@ bool has_control_values(const pb::Register& value, const pb::RunControl& change)
   // A repeated request has its own forecast.
   if (control.has_is_deadline_infeasible())
     merged.set_is_deadline_infeasible(control.is_deadline_infeasible());
+  merged.set_sampled_step_s(control.sampled_step_s());
   return control.version() > change.version() &&
          merged.SerializeAsString() == control.SerializeAsString();
 }

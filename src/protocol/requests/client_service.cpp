@@ -126,6 +126,8 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kRetryRun:
       return retry_run(context_, std::bind_front(&ClientService::handle_request, this),
                        request.retry_run(), std::move(handler));
+    case pb::ClientRequest::kClaimDeadline:
+      return deadline_claims_.handle_request(request.claim_deadline(), handler);
     case pb::ClientRequest::kDeleteRun:
       return delete_run(request, std::move(handler));
     case pb::ClientRequest::kDequeueRun:

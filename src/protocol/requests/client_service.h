@@ -7,6 +7,7 @@
 #include "protocol/gossip/gossip.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/requests/data_set_service.h"
+#include "protocol/requests/deadline_claims.h"
 #include "protocol/requests/delivery_listing.h"
 #include "protocol/requests/mode_change.h"
 #include "protocol/requests/response_parts.h"
@@ -46,6 +47,7 @@ class ClientService {
   const RetryIndex& retries_;
   ModeChanger modes_{context_};
   DataSetService data_sets_{context_, blobs_, copies_, loads_, lister_};
+  DeadlineClaims deadline_claims_{context_};
   DeliveryLister deliveries_{context_};
   ResponsePartStore response_parts_{context_};
   std::set<std::string> start_request_run_ids_;

@@ -115,6 +115,7 @@ bool needs_storage_node(const pb::ClientRequest& request) {
   switch (request.request_case()) {
     case pb::ClientRequest::kGetCluster:
       return request.get_cluster().includes_queued_runs();
+    case pb::ClientRequest::kClaimDeadline:
     case pb::ClientRequest::kFetchBlob:
     case pb::ClientRequest::kReadLog:
     case pb::ClientRequest::kRenewUploads:

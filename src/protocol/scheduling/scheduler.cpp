@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "protocol/membership/run_control.h"
 #include "protocol/placement/placement.h"
 #include "scheme/selection/model_id.h"
 
@@ -210,9 +211,11 @@ void Scheduler::apply_deadline(const ScheduledTask& task, PriorityKey& key) cons
   const auto now_ms = static_cast<double>(context_.runtime.get_environment().get_wall_time_ms());
   const auto deadline_ms = static_cast<double>(task.run->get_precedence().deadline_at_ms);
   const double timed_us = task.run->estimate_fine_solve_us();
-  const double solve_ms = timed_us > 0
-                              ? 1e-3 * timed_us
-                              : 1e3 * task.job->sampled_step_s() * task.run->get_steps_per_slice();
+  const pb::RunSummary* summary = context_.catalog.find(task.run->get_id());
+  const double step_s =
+      summary ? get_sampled_step_s(*summary, *task.job) : task.job->sampled_step_s();
+  const double solve_ms =
+      timed_us > 0 ? 1e-3 * timed_us : 1e3 * step_s * task.run->get_steps_per_slice();
   if (!(solve_ms > 0) || !std::isfinite(solve_ms)) {
     key.latest_start_ms =
         std::min(deadline_ms, now_ms + kUntimedWaitShare * (deadline_ms - now_ms));

@@ -1,0 +1,33 @@
+// Serializes the deadlines that several nodes are about to accept, whose runs are in no listing
+// yet. The first live storage node keeps the claims in memory. If it does not answer, or the nodes'
+// views differ, each node decides from its own listing.
+#pragma once
+
+#include <deque>
+
+#include "protocol/requests/request_router.h"
+
+namespace parareal {
+
+class DeadlineClaims {
+ public:
+  explicit DeadlineClaims(NodeContext& context) : context_(context) {}
+
+  void handle_request(const pb::ClientRequest::ClaimDeadline& request,
+                      const ResponseHandler& handler);
+
+ private:
+  struct Claim {
+    pb::RunStatus run;
+    Instant claimed_at;
+  };
+
+  pb::ClientResponse add_claim(const pb::ClientRequest::ClaimDeadline& request);
+  // Whether the catalog shows that the run has ended, is held, or has its deadline declined.
+  bool is_withdrawn(const pb::RunStatus& run) const;
+
+  NodeContext& context_;
+  std::deque<Claim> claims_;  // Oldest first.
+};
+
+}  // namespace parareal
