@@ -6,6 +6,13 @@
 
 **Cause.** The free space lacks what a run has written, and its whole reservation is subtracted too, as in admission.
 
-**Still open.** The catalog has no run's progress. Counting half of each reservation, or exempting small runs, would let an ensemble take reserved space again. The fix of hang-107 stays: this wait has a cause and ends with the other run, whereas that bug filled the disks.
+**Fix.** While a command run has started and under 32 GiB are unreserved, the first live holder of each run lowers its `storage_bytes` to the estimate for its unsaved slices.
+Checkpoints and diagnostics stay reserved in full.
 
-**Test.** `tests/known_issues/test_used_reservation.py`, an expected failure.
+**Rejected.** Counting half of each reservation, or exempting small runs: an ensemble would take reserved space again. Lowering every reservation all the time: that is a register version
+per run and 5 s in nights with ample space.
+
+**Cost.** That version, under this condition only. The command run waits up to 5 s longer than necessary. The free space of another node is up to about 2 s older than the reservation, so what
+is written in that time can be counted as free. Admission still counts the whole reservations unless they have been lowered.
+
+**Test.** `test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation`.

@@ -6,8 +6,12 @@
 
 **Cause.** A run's round is fixed at its submission.
 
-**Fix.** The queue subtracts the owner's earlier rounds whose runs are held, await a predecessor, or were cancelled in the queue.
+**Failed attempt.** The queue subtracted the owner's earlier rounds whose runs were held, awaited a predecessor, or were cancelled in the queue. A restart lost the cancelled rounds, and held ones
+caused [promise-610](promise-610-held-runs-give-extra-turns.md).
 
-**Limit.** A node keeps the cancelled rounds in memory. After its restart it may prefer another run than the others do, and both then start.
+**Fix.** The rounds are deleted. Only a start is a turn: it gives the run's summary a number above all in the catalog, which a tombstone keeps. Among owners with equally many started runs, the one whose
+latest ended run has the lowest number goes first (`OwnerTurns`). A queued run counts with at least the number at its submission, so a stream of new owners starves nobody.
 
-**Test.** `test_runs_that_do_not_start_cost_their_owner_no_turns`.
+**Cost.** About 14 bytes per summary, and one pass over the catalog at a node's start.
+
+**Tests.** `test_runs_that_do_not_start_cost_their_owner_no_turns`, and `QueueTest.CancelledRunsCostTheirOwnerNoTurnsAfterARestart` with the two tests after it.

@@ -1,9 +1,11 @@
 # Held runs give their owner extra turns
 
-**Found by** an independent test of the fixes, run by a model. 
+**Found by** an independent test of the fixes, run by a model.
 
-**Cause.** By reading, new runs reuse the rounds of the held ones, and `get_effective_round` subtracts those again.
+**Symptom.** An owner held six queued runs and submitted six more. Those started before the runs of a second owner.
 
-**Open.** No fix has been tried.
+**Cause.** New runs reused the rounds of the held ones, and the queue subtracted those again.
 
-**Test.** The expected failure is in `tests/known_issues/test_queue_limits.py`.
+**Fix.** That of [promise-591](promise-591-cancelled-runs-cost-turns.md): only a start is a turn.
+
+**Test.** `test_held_runs_give_their_owner_no_further_turns`.

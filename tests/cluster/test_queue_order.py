@@ -74,3 +74,15 @@ def test_retry_does_not_keep_a_deadline_that_has_become_infeasible(
     assert first["deadline_accepted"]
     assert second["deadline_accepted"]
     assert not client.read_json("retry", first["run_id"])["deadline_accepted"]
+
+
+def submit_runs(cluster: Cluster, owner: str, run_count: int) -> list[str]:
+    return [cluster.submit_by_http(SLEEPING_JOB | {"owner": owner}) for _ in range(run_count)]
+
+
+def test_held_runs_give_their_owner_no_further_turns(cluster: Cluster) -> None:
+    (started_id,) = submit_runs(cluster, "third", 1)
+    cluster.run("hold", *submit_runs(cluster, "first", 6))
+    run_ids = submit_runs(cluster, "first", 3) + submit_runs(cluster, "second", 3)
+    cluster.run("cancel", started_id)
+    assert list_start_order(cluster, run_ids) == [0, 3, 1, 4, 2, 5]

@@ -14,6 +14,7 @@ from support.run_records import restart_with_keys
 from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, TINY_JOB, has_exited
 
 PLUGIN_JOB = SLAB_JOB | {"model": {"source": "slab.so"}}
+LOW_JOB = SLEEPING_JOB | {"priority": "low"}
 
 
 @pytest.fixture
@@ -68,27 +69,41 @@ def kill_workers(node: ComputeNode) -> None:
                 os.kill(int(pid), signal.SIGKILL)
 
 
-def test_run_that_has_recovered_from_worker_deaths_regains_its_priority(cluster: Cluster) -> None:
-    restart_with_keys(cluster, max_started_runs=1)
-    (node,) = start_compute_nodes(cluster, 1, slot_count=2)
+def requeue_urgent_run(cluster: Cluster, node: ComputeNode) -> tuple[str, str]:
+    """Returns its ID, and that of the low-priority run that has started instead."""
     cost = {"mode": "sleep", "step_cost_us": 50_000}
     run_id = cluster.submit_by_http(
         SLEEPING_JOB | {"slices": 400, "priority": "urgent", "cost": cost}
     )
-    low_job = SLEEPING_JOB | {"priority": "low"}
-    low_id = cluster.submit_by_http(low_job)
+    low_id = cluster.submit_by_http(LOW_JOB)
 
     def kill_until_requeued() -> bool:
         kill_workers(node)
         return cluster.get_status(low_id)["state"] == "running"
 
-    def wait_for_further_slices() -> None:
-        cluster.wait_for_slices(run_id, cluster.get_status(run_id)["accepted_count"] + 3)
-
     wait_until(kill_until_requeued)
+    return run_id, low_id
+
+
+def wait_for_further_slices(cluster: Cluster, run_id: str) -> None:
+    cluster.wait_for_slices(run_id, cluster.get_status(run_id)["accepted_count"] + 3)
+
+
+def test_run_that_has_recovered_from_worker_deaths_regains_its_priority(cluster: Cluster) -> None:
+    restart_with_keys(cluster, max_started_runs=1)
+    (node,) = start_compute_nodes(cluster, 1, slot_count=2)
+    run_id, low_id = requeue_urgent_run(cluster, node)
     cluster.run("cancel", low_id)
-    wait_for_further_slices()
+    wait_for_further_slices(cluster, run_id)
     cluster.run("hold", run_id)
-    cluster.wait_for_state(cluster.submit_by_http(low_job), "running")
+    cluster.wait_for_state(cluster.submit_by_http(LOW_JOB), "running")
     cluster.run("release", run_id)
-    wait_for_further_slices()
+    wait_for_further_slices(cluster, run_id)
+
+
+def test_urgent_run_resumes_once_its_worker_deaths_have_ended(cluster: Cluster) -> None:
+    restart_with_keys(cluster, max_started_runs=1)
+    (node,) = start_compute_nodes(cluster, 1, slot_count=2)
+    run_id, low_id = requeue_urgent_run(cluster, node)
+    wait_for_further_slices(cluster, run_id)
+    assert cluster.get_status(low_id)["state"] == "running"

@@ -95,3 +95,25 @@ def test_urgent_run_uses_an_idle_slot_after_tmpdir_was_briefly_full(
     (mount_point / "filler").unlink()
     time.sleep(1)
     cluster.wait_for_state(submit_script("urgent", ":", "urgent"), "complete")
+
+
+def test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(2, "--solve-slots", 2, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0, 1)
+    script = "sleep 0.2; echo $2 > restart.txt"
+    run_id = cluster.submit(write_job(tmp_path, script, {}, steps=4, slices=4))
+    cluster.run("hold", run_id)
+    job = {"steps": 28, "slices": 28, "tolerance": 0, "model": {"grid": [128, 128, 8]}}
+    job |= {"cost": {"mode": "sleep", "step_cost_us": 200_000}}
+    reserving_id = cluster.submit_by_http(job)
+    cluster.wait_for_slices(reserving_id, 22)
+    cluster.run("hold", reserving_id)
+    cluster.run("release", run_id)
+    cluster.wait_for_state(run_id, "complete")
+
+    # Each unsaved slice keeps its four states of 1 MiB.
+    unsaved_count = 28 - cluster.get_status(reserving_id)["accepted_count"]
+    status = cluster.send_request(0, "GET", "/v1/cluster").body
+    assert status["reserved_disk_bytes"] >= 4 * unsaved_count * faults.MIB

@@ -225,7 +225,11 @@ bool Membership::is_alive(const pb::NodeReference& node) const {
 }
 
 bool Membership::is_eligible(const std::string& name) const {
-  return is_alive(name) && accepts_data(*find(name)) && !has_bad_links(name);
+  return is_eligible_despite_links(name) && !has_bad_links(name);
+}
+
+bool Membership::is_eligible_despite_links(const std::string& name) const {
+  return is_alive(name) && accepts_data(*find(name));
 }
 
 bool Membership::has_bad_links(const std::string& name) const {

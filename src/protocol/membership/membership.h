@@ -93,6 +93,7 @@ class Membership {
   bool is_alive(const pb::NodeReference& node) const;
   // Whether the node may be given new work and data.
   bool is_eligible(const std::string& name) const;
+  bool is_eligible_despite_links(const std::string& name) const;
   // Whether the node reports that most of its links are bad, and the cluster can work without it.
   bool has_bad_links(const std::string& name) const;
   // Whether the node is eligible, has the model and is not avoided for a fault of it.

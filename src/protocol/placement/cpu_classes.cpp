@@ -20,10 +20,8 @@ std::string find_largest_cpu_class(const std::map<std::string, int64_t>& slot_co
 std::string choose_cpu_class(const Membership& membership, const pb::Problem& problem) {
   if (!needs_cpu_class(problem)) return {};
   std::map<std::string, int64_t> slot_counts;
-  for (const pb::Member* member : membership.get_nodes()) {
-    if (membership.is_eligible(member->name()) && has_resources(*member, problem))
-      slot_counts[member->process().cpu_class()] += member->process().solve_slot_count();
-  }
+  for (const pb::Member* member : list_capable_nodes(membership, problem))
+    slot_counts[member->process().cpu_class()] += member->process().solve_slot_count();
   return find_largest_cpu_class(slot_counts);
 }
 

@@ -165,14 +165,30 @@ bool has_resources(const pb::Member& member, const pb::Problem& problem) {
   return is_equipped(member, problem) && has_state_space(member, problem);
 }
 
+Members list_capable_nodes(const Membership& membership, const pb::Problem& problem) {
+  Members members = membership.get_nodes();
+  std::erase_if(members, [&](const pb::Member* member) {
+    return !membership.is_eligible_despite_links(member->name()) ||
+           !has_resources(*member, problem);
+  });
+  const auto has_bad_links = [&](const pb::Member* member) {
+    return membership.has_bad_links(member->name());
+  };
+  if (!std::ranges::all_of(members, has_bad_links)) std::erase_if(members, has_bad_links);
+  return members;
+}
+
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
   const auto is_capable = [&](const std::string& node_name) {
     return membership.can_compute_despite_links(node_name, get_model_id(problem)) &&
            has_resources(*membership.find(node_name), problem);
   };
   if (!is_capable(name)) {
-    return membership.is_eligible(name) && has_resources(*membership.find(name), problem) &&
-           std::ranges::none_of(membership.get_nodes(), is_capable, &pb::Member::name);
+    return membership.is_eligible_despite_links(name) &&
+           has_resources(*membership.find(name), problem) &&
+           std::ranges::none_of(membership.get_nodes(), is_capable, &pb::Member::name) &&
+           (!membership.has_bad_links(name) ||
+            membership.has_bad_links(list_capable_nodes(membership, problem).front()->name()));
   }
   // A node with bad links solves only the jobs that no node with good links can.
   return !membership.has_bad_links(name) ||

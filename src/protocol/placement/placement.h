@@ -31,6 +31,8 @@ bool has_slots_and_memory(const pb::Member& member, const pb::Problem& problem);
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // Whether the member is equipped, and currently has the disk space for the problem's states.
 bool has_resources(const pb::Member& member, const pb::Problem& problem);
+// The eligible nodes for which has_resources holds. Without any, those that only have bad links.
+Members list_capable_nodes(const Membership& membership, const pb::Problem& problem);
 // Whether has_resources and Membership::can_compute hold. Its bad links are ignored if no node
 // with good links can solve the problem, and its model fault if no other node can.
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);

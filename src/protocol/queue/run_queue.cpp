@@ -1,10 +1,10 @@
 #include "protocol/queue/run_queue.h"
 
 #include <algorithm>
+#include <iterator>
 #include <limits>
 #include <ranges>
 
-#include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/membership/run_control.h"
@@ -13,7 +13,6 @@
 #include "protocol/placement/placement.h"
 #include "protocol/placement/state_space.h"
 #include "protocol/queue/index_entry.h"
-#include "protocol/slices/slice_replicator.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -24,10 +23,17 @@ constexpr Intervals kUpdateDelayPerRun{2e-5};
 constexpr Intervals kMinUpdateDelay{0.01};
 // With this many runs that await a lost part, no further run on their data sets starts.
 constexpr int kMaxStalledCountPerDataSet = 32;
-// Each decline stands for two worker deaths. Fewer may well be transient.
-constexpr uint32_t kMinRequeueDeclineCount = 4;
+// Each decline stands for two worker deaths. A return to the queue drops the run's unsaved work.
+constexpr uint32_t kMinRequeueDeclineCount = 2;
+// One failing run per this many started runs is tried again beside them.
+constexpr int kStartedRunsPerRetrial = 32;
 constexpr StartPool kBlockedPool{.id = 0, .limit = 0};
 constexpr StartPool kWholeCluster{.id = 1, .limit = std::numeric_limits<int>::max() / 2};
+
+// The time that orders the runs of one owner.
+int64_t get_queue_time_ms(const pb::RunIndexEntry& entry) {
+  return entry.submitted_at_ms() + entry.queue_offset_ms();
+}
 
 bool has_surviving_holder(const Membership& membership, const pb::RunSummary& summary) {
   return std::ranges::any_of(summary.holders(),
@@ -70,10 +76,9 @@ bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& s
     return false;
   }
   const auto is_untried = [&](const pb::Member* member) {
-    return membership.is_eligible(member->name()) && has_resources(*member, problem) &&
-           std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
+    return std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
   };
-  return std::ranges::none_of(membership.get_nodes(), is_untried) &&
+  return std::ranges::none_of(list_capable_nodes(membership, problem), is_untried) &&
          !has_recovered(membership, summary.run_id());
 }
 
@@ -132,9 +137,13 @@ int64_t count_reserved_disk_bytes(const NodeContext& context) {
 }
 
 RunQueue::RunQueue(NodeContext& context) : context_(context) {
-  order_.reload_runs(context.catalog);
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
+    turns_.add_run(summary);
+    record_queue_time(summary);
+  }
   context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
-    order_.add_run(summary);
+    turns_.add_run(summary);
+    record_queue_time(summary);
     is_stale_ = true;
     update_call_.request();
   });
@@ -163,6 +172,24 @@ void RunQueue::end_submission(const std::string& run_id, bool may_exist) {
   if (entry == submissions_.end()) return;
   --entry->second.attempt_count;
   if (may_exist) entry->second.possibly_created_at = context_.runtime.get_time();
+}
+
+void RunQueue::assign_position(pb::Register& value) {
+  pb::RunSummary& summary = *value.mutable_summary();
+  if (!summary.awaits_start()) {
+    update_index_entry(value);
+    return turns_.assign_start_turn(summary);
+  }
+  turns_.assign_submission_turn(summary);
+  pb::RunDefinition& definition = *value.mutable_definition();
+  // Equal times are left alone, so that the offsets stay 0 while the clocks are right.
+  if (definition.submitted_at_ms() < latest_queue_time_ms_)
+    definition.set_queue_offset_ms(++latest_queue_time_ms_ - definition.submitted_at_ms());
+}
+
+void RunQueue::record_queue_time(const pb::RunSummary& summary) {
+  if (!awaits_start(summary)) return;
+  latest_queue_time_ms_ = std::max(latest_queue_time_ms_, get_queue_time_ms(summary.index_entry()));
 }
 
 pb::QueueStatus RunQueue::get_status() const {
@@ -199,7 +226,7 @@ void RunQueue::describe_position(pb::RunStatus& status) const {
       status.clear_awaits_start();
       status.set_stall_cause(
           fmt::format("the run's workers have died on every node that tried it, so it waits for "
-                      "the other queued runs{}{}",
+                      "the other queued runs, or for the earlier runs with such deaths{}{}",
                       status.stall_cause().empty() ? "" : "; ", status.stall_cause()));
     }
   }
@@ -263,17 +290,15 @@ StartPool RunQueue::compute_pool(const std::string& requirements) const {
   };
   if (!has_copy_space(membership.get_roster(), problem, get_free_bytes)) return kBlockedPool;
   StartPool pool;
-  bool excludes_slots = false;
-  for (const pb::Member* member : membership.get_nodes()) {
-    const int slot_count = member->process().solve_slot_count();
-    if (slot_count == 0 || !membership.is_eligible(member->name())) continue;
-    if (has_resources(*member, problem)) {
-      pool.id = compute_hash(member->name(), pool.id);
-      pool.limit += kStartedRunsPerSlot * slot_count;
-    } else {
-      excludes_slots = true;
-    }
+  for (const pb::Member* member : list_capable_nodes(membership, problem)) {
+    pool.id = compute_hash(member->name(), pool.id);
+    pool.limit += kStartedRunsPerSlot * member->process().solve_slot_count();
   }
+  const bool excludes_slots =
+      std::ranges::any_of(membership.get_nodes(), [&](const pb::Member* member) {
+        return member->process().solve_slot_count() > 0 && membership.is_eligible(member->name()) &&
+               !has_resources(*member, problem);
+      });
   if (pool.limit > 0) return excludes_slots ? pool : kWholeCluster;
   // Only a started run fails with version_changed.
   return find_version_failure(membership, problem) ? kWholeCluster : kBlockedPool;
@@ -293,7 +318,7 @@ void RunQueue::update() {
   position_indexes_.clear();
   positions_.clear();
   const Catalog& catalog = context_.catalog;
-  order_.reload_runs(catalog);
+  latest_queue_time_ms_ = 0;
   due_failed_disks_.clear();
   stalled_counts_.clear();
   for (const auto& [run_id, summary] : catalog.get_active_table().get_entries()) {
@@ -307,11 +332,13 @@ void RunQueue::update() {
 
   std::vector<const pb::RunSummary*> summaries;
   std::vector<StartCandidate> candidates;
+  std::vector<StartCandidate> failing_runs;  // With their own priorities.
   std::vector<int> blocked_indexes;
   bool has_untried_run = false;
   for (const std::string& run_id : catalog.get_active_run_ids()) {
     const pb::RunSummary& summary = *catalog.find(run_id);
     const pb::RunIndexEntry& entry = summary.index_entry();
+    record_queue_time(summary);
     if (is_held(summary)) continue;
     const auto index = static_cast<int>(summaries.size());
     summaries.push_back(&summary);
@@ -323,18 +350,20 @@ void RunQueue::update() {
     const bool is_failing = has_only_failed_nodes(context_.membership, summary);
     has_untried_run |= awaits_queue(summary) && !is_failing;
     const Precedence precedence = get_precedence(summary, entry);
-    candidates.push_back(
-        {.run_id = run_id,
-         .owner = entry.owner(),
-         .priority_rank = is_failing ? kFailingRunRank : get_priority_rank(precedence.priority),
-         .deadline_at_ms = precedence.deadline_at_ms,
-         .is_deadline_infeasible = precedence.is_deadline_infeasible,
-         .submitted_at_ms = entry.submitted_at_ms(),
-         .queue_offset_ms = entry.queue_offset_ms(),
-         .queue_round = order_.get_effective_round(entry),
-         .serial_time_ms = 1e-3 * entry.nominal_work(),
-         .is_started = !awaits_queue(summary),
-         .index = index});
+    candidates.push_back({.run_id = run_id,
+                          .owner = entry.owner(),
+                          .priority_rank = get_priority_rank(precedence.priority),
+                          .deadline_at_ms = precedence.deadline_at_ms,
+                          .is_deadline_infeasible = precedence.is_deadline_infeasible,
+                          .submitted_at_ms = entry.submitted_at_ms(),
+                          .queue_offset_ms = entry.queue_offset_ms(),
+                          .latest_turn = turns_.get_latest_turn(summary),
+                          .serial_time_ms = 1e-3 * entry.nominal_work(),
+                          .is_started = !awaits_queue(summary),
+                          .index = index});
+    if (!is_failing) continue;
+    failing_runs.push_back(candidates.back());
+    candidates.back().priority_rank = kFailingRunRank;
   }
   promote_long_runs(candidates, get_started_limit() / 2);
   sort_candidates(candidates);
@@ -358,6 +387,11 @@ void RunQueue::update() {
   for (const std::string_view run_id :
        select_due_runs(list_awaited_runs(candidates, summaries), get_started_limit(), get_pool))
     due_ids.push_back(run_id);
+  // Only another attempt shows whether the workers' deaths were transient.
+  sort_candidates(failing_runs);
+  const int retrial_limit = std::max(get_started_limit() / kStartedRunsPerRetrial, 1);
+  std::ranges::copy(select_due_runs(failing_runs, retrial_limit, get_pool),
+                    std::back_inserter(due_ids));
   if (has_untried_run) find_failing_runs();
   for (const auto& [run_id, disk_ids] : due_failed_disks_) due_ids.push_back(run_id);
   std::map<std::string, Instant> due_times;
@@ -372,6 +406,7 @@ void RunQueue::update() {
 std::vector<StartCandidate> RunQueue::list_awaited_runs(
     const std::vector<StartCandidate>& candidates,
     const std::vector<const pb::RunSummary*>& summaries) {
+  if (!may_delay_command_run()) return {};
   std::map<std::string_view, bool> command_flags;
   const auto has_command = [&](const StartCandidate& run) {
     const std::string& requirements = summaries[run.index]->index_entry().requirements();
@@ -380,14 +415,6 @@ std::vector<StartCandidate> RunQueue::list_awaited_runs(
       entry->second = has_command_model(problem);
     return entry->second;
   };
-  const auto may_wait = [&](const StartCandidate& run) {
-    return run.is_started && has_command(run);
-  };
-  // The queue does not know the size of their states, and so assumes the largest.
-  if (unreserved_space_ == nullptr || std::ranges::none_of(candidates, may_wait) ||
-      !unreserved_space_->is_exceeded_by(kRequiredCopyCount * kMaxStreamedBlobSizeBytes)) {
-    return {};
-  }
   std::vector<StartCandidate> runs = candidates;
   std::erase_if(runs, has_command);
   return runs;

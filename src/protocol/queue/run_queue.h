@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "protocol/context/node_context.h"
+#include "protocol/queue/owner_turns.h"
 #include "protocol/queue/start_order.h"
-#include "protocol/queue/submission_order.h"
 #include "protocol/runs/unreserved_space.h"
 
 namespace parareal {
@@ -40,6 +40,10 @@ class RunQueue {
   void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
   void set_unreserved_space(UnreservedSpace& space) { unreserved_space_ = &space; }
 
+  bool may_delay_command_run() {
+    return unreserved_space_ != nullptr && unreserved_space_->may_delay_command_run();
+  }
+
   // Empty unless the run is due to return to the queue.
   DiskIds get_due_failed_disks(const std::string& run_id) const;
 
@@ -48,8 +52,11 @@ class RunQueue {
   Result<bool> begin_submission(const std::string& run_id);
   // If the run `may_exist`, it counts until the catalog has it, or for kUnpublishedRunTimeout.
   void end_submission(const std::string& run_id, bool may_exist);
-  // For a new run that awaits its start.
-  void assign_position(pb::RunDefinition& definition) { order_.assign_position(definition); }
+  // For a new run. If it awaits its start, it follows all queued ones whatever the wall clocks
+  // show.
+  void assign_position(pb::Register& value);
+  // For a run that leaves the queue.
+  void assign_start_turn(pb::RunSummary& summary) const { turns_.assign_start_turn(summary); }
 
   pb::QueueStatus get_status() const;
   // The first `count` runs of the queue. Those with is_start_blocked are its last.
@@ -79,6 +86,7 @@ class RunQueue {
   bool is_blocked_by_lost_part(const pb::RunSummary& summary) const;
   StartPool find_pool(const pb::RunSummary& summary);
   StartPool compute_pool(const std::string& requirements) const;
+  void record_queue_time(const pb::RunSummary& summary);
   void update_if_stale();
   void update();
   void find_failing_runs();
@@ -92,7 +100,8 @@ class RunQueue {
   StartHandler start_handler_;
   UnreservedSpace* unreserved_space_ = nullptr;
   std::map<std::string, Submission> submissions_;  // By run ID.
-  SubmissionOrder order_;
+  OwnerTurns turns_;
+  int64_t latest_queue_time_ms_ = 0;  // Of the runs that await their start.
   // All as of the latest update.
   std::vector<Position> positions_;    // In order of run ID.
   std::vector<int> position_indexes_;  // In the order of the queue.

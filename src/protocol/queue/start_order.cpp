@@ -80,7 +80,7 @@ void sort_candidates(std::vector<StartCandidate>& candidates) {
     run.owner_turn = turn_counts[{get_urgency(run), run.owner}]++;
   std::ranges::stable_sort(candidates, {}, [](const StartCandidate& run) {
     return std::tuple(get_urgency(run), run.owner_turn, !run.is_started,
-                      run.is_started ? 0 : run.queue_round);
+                      run.is_started ? 0 : run.latest_turn);
   });
 }
 

@@ -22,10 +22,9 @@ struct StartCandidate {
   int64_t deadline_at_ms = 0;  // 0 for none.
   bool is_deadline_infeasible = false;
   int64_t submitted_at_ms = 0;
-  // As in pb::RunDefinition.
-  int64_t queue_offset_ms = 0;
-  int64_t queue_round = 0;
-  double serial_time_ms = 0;  // An estimate.
+  int64_t queue_offset_ms = 0;  // As in pb::RunDefinition.
+  int64_t latest_turn = 0;      // As OwnerTurns::get_latest_turn.
+  double serial_time_ms = 0;    // An estimate.
   bool is_started = false;
   int index = 0;  // For the caller.
   // Set by sort_candidates: the owner's earlier runs with this priority and deadline.
@@ -46,7 +45,7 @@ int compute_started_limit(int solve_slot_count);
 void promote_long_runs(std::vector<StartCandidate>& candidates, int max_count);
 
 // Sorts by priority, then by deadline with the infeasible ones after the others, then by the owners
-// in turn, then by round, then by submission. An owner's started runs take its first turns.
+// in turn, then by latest_turn, then by submission. An owner's started runs take its first turns.
 void sort_candidates(std::vector<StartCandidate>& candidates);
 
 // Returns the queued runs among the first `limit` of the sorted `candidates`, without those beyond

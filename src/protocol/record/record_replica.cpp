@@ -17,6 +17,7 @@
 #include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/record/thinning_decision.h"
+#include "protocol/runs/storage_estimate.h"
 #include "protocol/slices/thinning.h"
 
 namespace parareal {
@@ -203,6 +204,22 @@ void RecordReplica::handle_tick() {
     inputs_.request_missing_inputs();
   }
   if (is_retry_due || has_view_changed || !sync_.is_idle() || !decisions_.empty()) advance();
+}
+
+void RecordReplica::release_used_reservation() {
+  const pb::RunSummary& summary = state_.get_summary();
+  const int64_t size_bytes =
+      estimate_remaining_bytes(state_.get_job(), sync_.get_confirmed_count());
+  if (!is_created(summary) || !is_active(summary) || size_bytes >= summary.storage_bytes() ||
+      !decisions_.empty() || !sync_.is_caught_up() || !is_acting_holder()) {
+    return;
+  }
+  const auto lower_reservation = [size_bytes](pb::Register& value, int64_t) {
+    if (!is_active(value.summary()) || size_bytes >= value.summary().storage_bytes()) return false;
+    value.mutable_summary()->set_storage_bytes(size_bytes);
+    return true;
+  };
+  decide(lower_reservation, [](std::optional<int>) {});
 }
 
 void RecordReplica::start_maintenance() {

@@ -62,6 +62,8 @@ class RecordReplica {
   void handle_vote_request(const pb::Envelope& message);
   void handle_report(const pb::Envelope& message);
   void handle_tick();
+  // Lowers an active run's storage_bytes by what its saved slices had reserved.
+  void release_used_reservation();
   // The MaintenanceQueue has admitted this record.
   void start_maintenance();
   // Whether the run is deleted or this node is no longer one of its holders.

@@ -23,6 +23,8 @@ constexpr int kRecordSizeInSlices = 8;
 constexpr int kMaxRecentLoadCount = 128;
 // Each live holder leaves a start to those before it for this long.
 constexpr Intervals kStartHedgeDelay{1.5};
+// The shortest time between two reductions of a run's reservation. Each is a register version.
+constexpr Intervals kReservationPeriod{5};
 
 // The versions that decide the outcome and the final saved count keep the holders.
 bool has_first_holders(const pb::RunSummary& summary) {
@@ -255,6 +257,12 @@ void RecordService::handle_tick() {
     check_old_disk_recovery();
     publish_recomputation_slots();
   }
+  if (context_.is_ready &&
+      context_.runtime.restart_if_elapsed(reservations_checked_at_, kReservationPeriod) &&
+      queue_.may_delay_command_run()) {
+    for (const std::string& run_id : ticks_.get_run_ids())
+      replicas_.at(run_id)->release_used_reservation();
+  }
   if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod) ||
       recent_load_count_ >= kMaxRecentLoadCount) {
     recent_load_count_ = 0;
@@ -311,9 +319,12 @@ void RecordService::start_due_run(const std::string& run_id, Instant due_at) {
   if (lacks_register(run_id)) return fetch_register(run_id);
   RecordReplica* replica = find_replica(run_id);
   if (!replica || !starting_run_ids_.insert(run_id).second) return;
-  const auto apply_change = [disk_ids = queue_.get_due_failed_disks(run_id)](pb::Register& value,
-                                                                             int64_t) {
-    return disk_ids.empty() ? start_run(value) : requeue_failing_run(value, disk_ids);
+  const auto apply_change = [this, disk_ids = queue_.get_due_failed_disks(run_id)](
+                                pb::Register& value, int64_t) {
+    if (!disk_ids.empty()) return requeue_failing_run(value, disk_ids);
+    if (!start_run(value)) return false;
+    queue_.assign_start_turn(*value.mutable_summary());
+    return true;
   };
   replica->decide(apply_change,
                   [this, run_id](std::optional<int>) { starting_run_ids_.erase(run_id); });

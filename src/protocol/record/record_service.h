@@ -89,6 +89,7 @@ class RecordService {
   // The records that were unloaded during has_pending_suspicion, until the view changes.
   std::set<std::string> recheck_run_ids_;
   Instant active_runs_checked_at_ = kDistantPast;
+  Instant reservations_checked_at_ = kDistantPast;
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
   UnloadedRecords unloaded_{context_, std::bind_front(&RecordService::handle_loaded_record, this)};
   std::unordered_map<std::string, Instant> use_times_;  // Of the replicas, by run ID.

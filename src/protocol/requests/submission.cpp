@@ -301,7 +301,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads, 
   const Result<bool> awaits_start = queue.begin_submission(run_id);
   if (!awaits_start) return handler(make_error_response(awaits_start.error()));
   value->mutable_summary()->set_awaits_start(*awaits_start);
-  if (*awaits_start) queue.assign_position(*value->mutable_definition());
+  queue.assign_position(*value);
   if (request.submit().is_held()) {
     pb::RunControl hold;
     hold.set_is_held(true);

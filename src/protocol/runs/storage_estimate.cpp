@@ -69,6 +69,13 @@ int64_t estimate_storage_bytes(const pb::Job& job) {
                                   kUnthinnedSizeBytes);
 }
 
+int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count) {
+  const pb::Problem& problem = job.problem();
+  return std::min(estimate_storage_bytes(job),
+                  estimate_storage_bytes(problem) -
+                      kSavedStateCountPerSlice * saved_count * problem.state_size_bytes());
+}
+
 int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {
   const int interval = std::max(keep_every_slices, 1);
   const int64_t output_count = (problem.slice_count() + interval - 1) / interval;

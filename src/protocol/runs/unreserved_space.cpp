@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <string>
 
+#include "common/limits.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
 
 constexpr Intervals kRecountPeriod{1};
+// Two copies.
+constexpr int64_t kMaxSavedStateBytes = 2 * kMaxStreamedBlobSizeBytes;
 
 }  // namespace
 
@@ -20,6 +23,18 @@ bool UnreservedSpace::is_exceeded_by(int64_t size_bytes) {
   if (context_.runtime.restart_if_elapsed(counted_at_, kRecountPeriod))
     reserved_bytes_ = count_reserved_bytes();
   return reserved_bytes_ > 0 && size_bytes > *free_bytes - reserved_bytes_;
+}
+
+bool UnreservedSpace::may_delay_command_run() {
+  const auto is_started_command_run = [](const auto& entry) {
+    pb::Problem problem;
+    return !entry.second.awaits_resume() &&
+           problem.ParseFromString(entry.second.index_entry().requirements()) &&
+           has_command_model(problem);
+  };
+  return is_exceeded_by(kMaxSavedStateBytes) &&
+         std::ranges::any_of(context_.catalog.get_active_table().get_entries(),
+                             is_started_command_run);
 }
 
 // A node that is down counts with its last sample, since the runs were admitted with its space.

@@ -17,6 +17,8 @@ class UnreservedSpace {
 
   // Whether storing `size_bytes` would take space that another run has reserved.
   bool is_exceeded_by(int64_t size_bytes);
+  // Whether a command run has started, and the largest possible state would take such space.
+  bool may_delay_command_run();
 
  private:
   // Returns nothing until each storage node has reported its space.

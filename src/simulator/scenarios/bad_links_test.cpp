@@ -113,6 +113,28 @@ void slow_all_links(Scenario& scenario) {
   }
 }
 
+TEST(BadLinksTest, FleetWithBadLinksStartsTheQueuedRuns) {
+  constexpr int kStorageNodeCount = 3;
+  Scenario scenario({.node_count = kStorageNodeCount,
+                     .problem = {.step_count = 20, .slice_count = 2, .tolerance = 0},
+                     .solve_slot_count = 0,
+                     .max_started_run_count = 1});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.add_node({.solve_slot_count = 2, .role = pb::NODE_ROLE_COMPUTE});
+  for (int index = 0; index < kStorageNodeCount; ++index) {
+    cluster.get_network().set_link_fault(index, kStorageNodeCount, {.blob_delay = 3s});
+    cluster.get_network().set_link_fault(kStorageNodeCount, index, {.blob_delay = 3s});
+  }
+  scenario.get_loop().run_for(2min);
+  ASSERT_EQ(get_blame(scenario).excluded_names.size(), 1);
+  std::string run_id;
+  for (const std::string request_id : {"started", "queued"})
+    run_id =
+        cluster.execute_request(make_submit_request(request_id, scenario.get_job())).run().run_id();
+  EXPECT_EQ(cluster.wait_for_outcome(run_id, 10min).run().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(BadLinksTest, UniformlySlowNetworkExcludesNoNode) {
   Scenario scenario(make_options(/*has_gang=*/false));
   slow_all_links(scenario);

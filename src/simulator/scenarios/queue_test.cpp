@@ -98,6 +98,67 @@ TEST(QueueTest, RunsThatPassStartedOnesStopAtTwiceTheLimit) {
   EXPECT_LE(started_count, 2 * kStartedLimit);
 }
 
+// Ends each run with `make_request` once it has started. Requires max_started_run_count=1.
+std::string list_starting_owners(Scenario& scenario, int start_count,
+                                 pb::ClientRequest (*make_request)(const std::string& run_id)) {
+  pb::ClientRequest::ListRuns options;
+  options.mutable_filter()->add_states("running");
+  std::string owners;
+  for (int index = 0; index < start_count; ++index) {
+    scenario.get_loop().run_for(10s);
+    const pb::ClientResponse list = list_runs(scenario, options);
+    EXPECT_EQ(list.runs_size(), 1);
+    for (const pb::RunStatus& run : list.runs()) {
+      owners += run.owner();
+      scenario.get_cluster().execute_request(make_request(run.run_id()));
+    }
+  }
+  return owners;
+}
+
+void restart_all_nodes(Scenario& scenario) {
+  scenario.get_loop().run_for(10s);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) node.crash(CrashKind::kPowerLoss);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) node.start();
+  scenario.get_loop().run_for(10s);
+}
+
+ScenarioOptions make_single_start_options() {
+  ScenarioOptions options = make_options(1h);
+  options.max_started_run_count = 1;
+  return options;
+}
+
+TEST(QueueTest, CancelledRunsCostTheirOwnerNoTurnsAfterARestart) {
+  Scenario scenario(make_single_start_options());
+  submit_runs(scenario, 1, "c");
+  const std::vector<std::string> run_ids = submit_runs(scenario, 8, "a");
+  submit_runs(scenario, 6, "b");
+  for (int index = 0; index < 6; ++index)
+    scenario.get_cluster().execute_request(make_cancel_request(run_ids[index]));
+  restart_all_nodes(scenario);
+  EXPECT_EQ(list_starting_owners(scenario, 6, make_cancel_request), "cababb");
+}
+
+TEST(QueueTest, DeletedRunsStillCountAsTurnsAfterARestart) {
+  Scenario scenario(make_single_start_options());
+  for (const std::string owner : {"a", "b", "c"}) submit_runs(scenario, 3, owner);
+  EXPECT_EQ(list_starting_owners(scenario, 4, make_delete_request), "abca");
+  restart_all_nodes(scenario);
+  EXPECT_EQ(list_starting_owners(scenario, 5, make_delete_request), "bcabc");
+}
+
+TEST(QueueTest, StreamOfNewOwnersStarvesNoEarlierOwner) {
+  Scenario scenario(make_single_start_options());
+  submit_runs(scenario, 2, "a");
+  std::string owners;
+  for (const std::string owner : {"b", "c", "d", "e", "f", "g"}) {
+    submit_runs(scenario, 1, owner);
+    owners += list_starting_owners(scenario, 1, make_cancel_request);
+  }
+  EXPECT_EQ(std::ranges::count(owners, 'a'), 2) << owners;
+}
+
 TEST(QueueTest, UrgentRunSolvesWithinTenSecondsWhicheverNodeHasFailed) {
   for (int node_index = 0; node_index < 5; ++node_index) {
     Scenario scenario(make_options(1h));
