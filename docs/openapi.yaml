@@ -941,7 +941,7 @@ paths:
     post:
       operationId: cancelEnsemble
       x-access: analyst
-      summary: Cancels all active members. It needs the token of the ensemble's owner, or of an operator.
+      summary: Cancels all active members. It needs the token of the owner of all members, or of an operator.
       requestBody:
         content:
           application/json:

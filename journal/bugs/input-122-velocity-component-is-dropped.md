@@ -16,4 +16,7 @@ restart files. The restart file of a job with a series has the attribute `input_
 **Cost.** A series whose components are unknown, from a restart file of 0.5.0 or a job without a report, counts as having both, unless the same series
 is repeated. 0.5.0 cannot read a new restart file of a job with a series.
 
+**Why the first cost stays.** A restart file of 0.5.0 has only the digest of the series, not its values, its components or the job's report. So the file of a job with both components
+cannot be told from that of a job with one, and accepting one component would bring back the wrong result for the first. The refusal asks for both components; the absent one can be a file of zeros.
+
 **Test.** `tests/netcdf/test_input_basins.py`.

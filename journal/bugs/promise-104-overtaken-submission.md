@@ -4,4 +4,11 @@
 
 **Cause.** The deletion finds the reference but not yet the run, and the submission then cancels the run that it has created. The refusal asks for a new request ID.
 
-**Open.** A deletion cannot tell a slow submission from one whose node has crashed. Refusing it for every unconfirmed reference would keep such a data set for ever.
+**Fixed without faults.** A deletion that finds an unconfirmed reference without a run waits for two heartbeat intervals, and looks again.
+In `DataSetTest.DeletionWaitsForTheCreationOfAReferencedRun`, 6 of 21 offsets between the two requests left a run before, and none does now.
+
+**Cost.** The deletion of a data set that a refused submission has named takes 2 s longer.
+
+**Open.** With lost messages and a crash, 1 of the disabled test's first 60 seeds still leaves the run. No delay suffices: a deletion cannot tell a slow submission from one whose node has crashed.
+Refusing it for every unconfirmed reference would keep such a data set for ever, and deleting the run would use up the request ID too.
+A complete fix would have the deletion take a higher ballot of the run's register, and every proposal store its reference between its two phases. That change to the creation of all records was not attempted.

@@ -17,10 +17,12 @@ staging directory first, so that a writer cannot commit it with files missing. A
 before its path was in that list. The path is now registered before the file exists. Two signals also left `PARTIAL.*.tmp` in an existing
 `--raw` directory, so that file is now written in the staging directory and renamed, which costs one more fsync.
 
-**Cost.** None.
+SIGKILL left the temporary paths too. `fetch`, `serial` and `run` now fork a `CleanupProcess` in a session of its own, which removes the paths of that list when its pipe from the command ends.
 
-**Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file from `O_TMPFILE` was tried: `nc_create` of `/proc/self/fd/N` fails, because HDF5
-resolves that link with `realpath`. A `--raw` directory cannot be unnamed at all.
+**Cost.** One idle process per such command.
+
+**Open.** Nothing runs after a power loss, or after SIGKILL of both processes, as of a whole cgroup. An unnamed file from `O_TMPFILE` was tried: `nc_create` of `/proc/self/fd/N` fails, because HDF5
+resolves that link with `realpath`. A `--raw` directory cannot be unnamed at all. A later command cannot safely remove such a path: without locks that span hosts, it equals that of a long solve on another host.
 
 **Tests.** `tests/cli/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.
 `tests/known_issues/test_output_files.py` shows the open part.

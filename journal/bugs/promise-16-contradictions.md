@@ -9,6 +9,9 @@
   fsync of the directory after it, can still leave complete files. They stay, since they may have replaced the only other copy.
 - `openapi.yaml` allowed 16 inputs, so a validating client refused every large split input. A node takes 32, and 768 parts.
 
+**Why a failed rename is not undone.** An undo needs a rename or an unlink in the directory in which one has just failed, so it cannot be guaranteed. It is also unsafe: POSIX has no conditional unlink,
+so it could remove the file of a concurrent `fetch` that has since taken the same name and exited with 0. The files that stay are complete, and each has its `run_id`. This was argued, not built.
+
 **The rest was text.**
 
 | Contradiction | What the programs do |

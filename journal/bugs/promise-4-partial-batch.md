@@ -20,6 +20,9 @@ numbers, and the client checks them first.
 **What remains.** A batch is not a transaction, so a concurrent submission can take the capacity after that check. The printed request ID then
 completes the batch. Deleting its first runs instead was rejected, because a deleted run's request ID cannot be used again.
 
+No safe fix exists without a transaction over the records of all its runs. A run is acknowledged, and may start, before the next is refused. Any undo can itself be interrupted,
+and with `--request-id` it could delete a run that a concurrent repetition has just reported. Waiting for capacity instead can last as long as the other runs. This was argued, not built.
+
 **Test.** `tests/cli/test_batch_submission.py`.
 
 **A later form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,

@@ -11,6 +11,9 @@
 **Open.** `xarray.open_dataset` without that option still fails (`test_xarray_opens_a_result_without_records`). The file is valid. Refusing to write it would
 fail `run` for a valid job, and omitting the time units would violate the CF conventions.
 
+**A second attempt** wrote an empty time axis with each of five calendar attributes, two origins and two types. That xarray opened only those with a Gregorian calendar and an origin within pandas' range,
+and none with `noleap`. Such a header would be false, and would differ from that of the run's predecessor and of its own later records. The fault is in the reader, and no safe change to the file avoids it.
+
 ## Smaller finds of the same test
 
 | Find | Change | Test |

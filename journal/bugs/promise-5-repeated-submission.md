@@ -45,7 +45,10 @@ input still answers 503, so the client must know a node that has it.
 ## After an upgrade
 
 An independent test of the operator's tools, run by a model, showed that the remaining refusal also follows a failed predecessor. After an upgrade from
-156272f it thus meets every queued continuation, whose predecessor fails with `version_changed`. No fix was attempted.
+156272f it thus meets every queued continuation, whose predecessor fails with `version_changed`.
+
+**Fix.** A failed or cancelled predecessor still has its job. If the request ID's run has no digest of its job file, the client builds the queued job as it did at first, and the node compares the two.
+Test: `test_continuation_without_a_digest_is_repeatable_after_its_predecessors_end`. Only the deleted predecessor remains, with the argument above.
 
 ## A queued HTTP job after its complete predecessor's deletion
 

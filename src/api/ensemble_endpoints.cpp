@@ -35,12 +35,20 @@ struct Ensemble {
 
 std::vector<Ensemble> group_runs(const pb::ClientResponse& list) {
   std::vector<Ensemble> ensembles;
-  // An ID is the client's choice, so one owner's runs never join another's ensemble.
-  std::map<std::pair<std::string_view, std::string_view>, size_t> indexes;
+  // An ID is the client's choice, so one owner's runs never join another's ensemble, unless the
+  // cluster's token has given it both owners.
+  std::set<std::pair<std::string_view, std::string_view>> varied_owners;  // With the ensemble's ID.
+  for (const pb::RunStatus& run : list.runs()) {
+    if (run.ensemble().has_varied_owner())
+      varied_owners.emplace(run.ensemble().ensemble_id(), run.owner());
+  }
+  std::map<std::pair<std::string_view, std::optional<std::string_view>>, size_t> indexes;
   for (const pb::RunStatus& run : list.runs()) {
     if (!run.has_ensemble()) continue;
-    const auto [entry, is_new] =
-        indexes.try_emplace({run.ensemble().ensemble_id(), run.owner()}, ensembles.size());
+    const std::string_view ensemble_id = run.ensemble().ensemble_id();
+    std::optional<std::string_view> owner;
+    if (!varied_owners.contains({ensemble_id, run.owner()})) owner = run.owner();
+    const auto [entry, is_new] = indexes.try_emplace({ensemble_id, owner}, ensembles.size());
     if (is_new) ensembles.emplace_back();
     ensembles[entry->second].runs.push_back(run);
   }
@@ -216,9 +224,10 @@ Result<void> cancel_ensemble(Service& service, const Request& request, const Res
   RETURN_IF_ERROR(run_ids);
   const auto handle_ensemble = [&service, principal = request.principal, run_ids,
                                 respond](Ensemble ensemble) {
-    const Result<void> checked =
-        principal.check_owner(ensemble.runs.front().owner(), "the ensemble");
-    if (!checked) return respond(checked.error());
+    for (const pb::RunStatus& run : ensemble.runs) {
+      const Result<void> checked = principal.check_owner(run.owner(), "the ensemble");
+      if (!checked) return respond(checked.error());
+    }
     cancel_members(service, std::move(ensemble), *run_ids, respond);
   };
   load_ensemble(service, request.path_parameters.at("ensemble"),

@@ -343,7 +343,12 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   RETURN_IF_ERROR(job);
   job->set_owner(request.principal.assign_owner(job->owner()));
   job->set_overrides_digest(overrides_digest);
-  if (member) *job->mutable_ensemble() = *member;
+  if (member) {
+    const Result<json> settings = parse_json(member->settings_json());
+    member->set_has_varied_owner(request.principal.token_name.empty() && settings &&
+                                 settings->contains("owner"));
+    *job->mutable_ensemble() = *member;
+  }
   job->mutable_input_report()->Assign(report.begin(), report.end());
 
   const auto handle_job = [&service, request_id, respond](const pb::Job& resolved_job) {

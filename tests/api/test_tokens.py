@@ -182,3 +182,24 @@ def test_recovered_cluster_keeps_its_tokens(start_cluster):
     cluster.start_nodes()
     assert get_final_status(cluster.nodes[0]["api_url"], revoked_token) == 401
     assert get_final_status(cluster.nodes[0]["api_url"], kept_token) == 200
+
+
+def test_ensemble_has_the_varied_owners_and_no_other(start_cluster, make_job, tmp_path):
+    cluster = start_cluster(2)
+    api_url = cluster.nodes[0]["api_url"]
+    job_path = make_job(name="groups", ensemble={"values": {"owner": ["alice", "bob"]}})
+    statuses = cluster.read_json_lines("submit", job_path)
+    run_ids = [status["run_id"] for status in statuses]
+    member = statuses[1]["ensemble"] | {"settings": {"owner": "carol"}}
+    body = {"request_id": "foreign", "job": SMALL_JOB, "ensemble": member}
+    assert send_request(api_url, issue_token(cluster, "carol"), "POST", "/v1/runs", body)[0] == 200
+
+    path = f"/v1/ensembles/{member['ensemble_id']}"
+    members = cluster.send_request(0, "GET", path).body["members"]
+    assert [status["run_id"] for status in members] == run_ids
+    assert send_request(api_url, issue_token(cluster, "alice"), "POST", f"{path}/cancel")[0] == 403
+    cluster.run("wait", *run_ids)
+    summary = cluster.read_json(
+        "fetch", "--ensemble", member["ensemble_id"], "--output", tmp_path / "result.nc"
+    )
+    assert not summary["partial"]

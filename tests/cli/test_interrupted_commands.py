@@ -206,3 +206,16 @@ int fsync(int descriptor) {
     process = Client(environment={"LD_PRELOAD": library_path}).run(*arguments, exit_code=None)
     assert process.returncode == -signal.SIGTERM
     assert list(output_directory.iterdir()) == []
+
+
+@pytest.mark.parametrize("send_signal", [os.kill, os.killpg])
+def test_sigkill_leaves_no_temporary_output(start_paused_solve, tmp_path, send_signal):
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    path = output_directory / "result.nc"
+    path.write_text("an earlier result")
+    process = start_paused_solve("--output", path, "--raw", output_directory / "raw")
+    assert len(list(output_directory.glob("*.tmp"))) == 2
+    send_signal(process.pid, signal.SIGKILL)
+    wait_until(lambda: list(output_directory.iterdir()) == [path])
+    assert path.read_text() == "an earlier result"

@@ -1,13 +1,17 @@
-"""Ensembles whose members have several owners."""
+"""The file of an ensemble in other programs."""
+
+import subprocess
 
 from support.scenarios import TINY_JOB, assert_promise, known_issue
 
 
 @known_issue("promise-165")
-def test_ensemble_includes_the_members_of_all_its_owners(cluster, make_job, tmp_path):
-    job_path = make_job(**TINY_JOB, name="groups", ensemble={"values": {"owner": ["a", "b"]}})
-    statuses = cluster.read_json_lines("submit", job_path)
-    cluster.run("wait", *(status["run_id"] for status in statuses))
-    options = ["--ensemble", statuses[0]["ensemble"]["ensemble_id"], "--output", tmp_path / "a.nc"]
-    process = cluster.run("fetch", *options, exit_code=None)
-    assert_promise(process.returncode == 0, process.stderr)
+def test_cdo_reads_the_state_of_an_ensemble(cluster, make_job, tmp_path):
+    ensemble = {"perturbation": {"count": 2, "amplitude": 0.1}}
+    job_path = make_job(**TINY_JOB, name="members", ensemble=ensemble)
+    cluster.run("wait", *cluster.run("submit", job_path).stdout.split())
+    cluster.run("fetch", "--ensemble", "members", "--output", tmp_path / "a.nc")
+    process = subprocess.run(
+        ["cdo", "-s", "showname", tmp_path / "a.nc"], capture_output=True, text=True, check=False
+    )
+    assert_promise("temperature" in process.stdout.split(), process.stderr)

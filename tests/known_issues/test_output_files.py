@@ -1,17 +1,26 @@
 """Temporary files that are left behind, and results that a reader refuses."""
 
+import os
+import signal
+from pathlib import Path
+
 import xarray
 from support.harness import SMALL_JOB, format_toml, wait_until
 from support.scenarios import TINY_JOB, assert_promise, known_issue, start_command
 
 
 @known_issue("promise-14")
-def test_killed_command_leaves_no_temporary_output(client, make_job, tmp_path):
+def test_command_that_is_killed_with_its_children_leaves_no_temporary_output(
+    client, make_job, tmp_path
+):
     output_directory = tmp_path / "results"
     output_directory.mkdir()
     job_path = make_job(**TINY_JOB | {"steps": 10**9})
-    with start_command(client, "serial", job_path, "--output", output_directory / "result.nc"):
+    arguments = ["serial", job_path, "--output", output_directory / "result.nc"]
+    with start_command(client, *arguments) as process:
         wait_until(lambda: any(path.stat().st_size for path in output_directory.iterdir()))
+        for pid in Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split():
+            os.kill(int(pid), signal.SIGKILL)
     names = [path.name for path in output_directory.iterdir()]
     assert_promise(not names, names)
 

@@ -105,6 +105,23 @@ def test_empty_request_id_is_refused(cluster, make_job):
     assert "--request-id is empty" in process.stderr
 
 
+def test_continuation_without_a_digest_is_repeatable_after_its_predecessors_end(cluster, make_job):
+    """Releases before 0.4.0 stored no digest of the job file, and neither does the HTTP API."""
+    first_id = cluster.submit(make_job(**SLOW_JOB))
+    job = JOB | {"name": "next", "continue_from": first_id, "model": {"convection": False}}
+    status = cluster.send_request(0, "GET", f"/v1/runs/{cluster.submit(make_job(**job))}?job=1")
+    run_id = cluster.submit_by_http(status.body["job"], request_id=first_id)
+    cluster.run("cancel", first_id)
+    cluster.wait_for_state(run_id, "failed")
+
+    assert (
+        cluster.read_json("submit", make_job(**job), "--request-id", first_id)["run_id"] == run_id
+    )
+    cluster.run("submit", make_job(**job | {"model": {}}), "--request-id", first_id, exit_code=2)
+    process = cluster.run("submit", make_job(**job), "--request-id", uuid.uuid4(), exit_code=2)
+    assert "is cancelled" in process.stderr
+
+
 @pytest.mark.parametrize("command", ["delete", "cancel"])
 def test_batch_is_repeatable_without_its_predecessor(cluster, make_job, command):
     ensemble = {"values": {"model.restoring_time_days": [10, 20]}}

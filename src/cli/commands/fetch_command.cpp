@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/results/ensemble_fetch.h"
 #include "cli/support/console.h"
+#include "cli/support/temporary_paths.h"
 #include "job/slice_selector.h"
 
 namespace parareal::cli {
@@ -56,6 +57,7 @@ struct FetchCommand {
   }
 
   Result<ExitCode> execute() {
+    const CleanupProcess cleanup_process;
     if (run_id.empty() == ensemble.empty())
       return make_error(ErrorCode::kInvalidArgument, "expected either RUN or --ensemble");
     RETURN_IF_ERROR(parse_slice_option());

@@ -16,6 +16,7 @@
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
+#include "cli/support/temporary_paths.h"
 #include "common/limits.h"
 
 namespace parareal::cli {
@@ -74,6 +75,7 @@ struct RunCommand {
   }
 
   Result<ExitCode> execute() {
+    const CleanupProcess cleanup_process;
     if (is_in_process) enable_model_timeouts();
     const Result<std::vector<LoadedJob>> jobs =
         read_job_files(job_paths, connection, member_selection, /*request_id=*/"", is_in_process);

@@ -4,6 +4,7 @@
 #include "cli/jobs/job_model.h"
 #include "cli/results/local_solve.h"
 #include "cli/support/console.h"
+#include "cli/support/temporary_paths.h"
 
 namespace parareal::cli {
 namespace {
@@ -22,6 +23,7 @@ struct SerialCommand {
   }
 
   Result<ExitCode> execute() {
+    const CleanupProcess cleanup_process;
     enable_model_timeouts();
     Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);

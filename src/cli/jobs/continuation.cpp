@@ -9,6 +9,7 @@
 #include "cli/jobs/resubmission.h"
 #include "common/file.h"
 #include "common/limits.h"
+#include "common/run_id.h"
 #include "job/given_keys.h"
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
@@ -55,13 +56,16 @@ Result<Continuation> load_restart_file(const std::filesystem::path& path) {
   return start;
 }
 
-Result<Continuation> download_saved_state(const RemoteRun& run, const ContinuationSource& source) {
+// If the continuation `is_submitted`, a run that has failed or was cancelled counts as active.
+Result<Continuation> download_saved_state(const RemoteRun& run, const ContinuationSource& source,
+                                          bool is_submitted = false) {
   const Result<json> status = run.get_status("?job=1");
   RETURN_IF_ERROR(status);
   const std::string run_state = status->at("state");
   const bool is_complete = run_state == "complete";
   const bool needs_final_state = !source.slice_selector && !is_complete;
-  if (needs_final_state && (is_final_state(run_state) || source.starts_new_chain)) {
+  if (needs_final_state &&
+      ((is_final_state(run_state) && !is_submitted) || source.starts_new_chain)) {
     return make_error(ErrorCode::kConflict,
                       "continue_from=\"{0}\" is {1}; expected a {2}complete run, or one of its {3} "
                       "saved slices, as in {{ run = \"{0}\", slice = \"last\" }}",
@@ -109,10 +113,18 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
 
 // The submitted job has the grid and the open edges with which to read the inputs again.
 Result<Continuation> download_submitted_job(Connection& connection, const std::string& request_id,
-                                            const std::string& predecessor_id, const Error& error) {
+                                            const RemoteRun& predecessor,
+                                            const ContinuationSource& source, const Error& error) {
   if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kConflict) return error;
-  const Result<json> status = find_submitted_continuation(connection, request_id, predecessor_id);
+  const Result<json> status = find_submitted_continuation(
+      connection, request_id, source.starts_new_chain ? "" : predecessor.get_id());
   if (!status) return status.error().code == ErrorCode::kNotFound ? error : status.error();
+  // Earlier releases stored no such digest. The node then compares the queued job itself.
+  if (!status->contains("overrides_sha256") && status->at("run_id") == compute_run_id(request_id)) {
+    if (Result<Continuation> start =
+            download_saved_state(predecessor, source, /*is_submitted=*/true))
+      return start;
+  }
   const Result<RemoteRun> run = connection.get_run(status->at("run_id"));
   RETURN_IF_ERROR(run);
   Result<LoadedJob> job = download_job(*run, *status);
@@ -135,7 +147,7 @@ Result<Continuation> load_source(const ContinuationSource& source, Connection& c
   const std::string predecessor_id = source.starts_new_chain ? "" : run->get_id();
   Result<Continuation> start = download_saved_state(*run, source);
   if (!start && !request_id.empty())
-    start = download_submitted_job(connection, request_id, predecessor_id, start.error());
+    start = download_submitted_job(connection, request_id, *run, source, start.error());
   if (start) start->predecessor_run_id = predecessor_id;
   return start;
 }

@@ -4,11 +4,14 @@
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <string_view>
@@ -84,6 +87,29 @@ void remove_temporary_paths() {
     remove_path(paths.substr(0, end));
     paths.remove_prefix(end + 1);
   }
+}
+
+CleanupProcess::CleanupProcess() {
+  std::array<int, 2> descriptors{};
+  if (path_list == nullptr || pipe2(descriptors.data(), O_CLOEXEC) != 0) return;
+  const FileDescriptor pipe_reader(descriptors[0]);
+  pipe_writer_ = FileDescriptor(descriptors[1]);
+  process_id_ = fork();
+  if (process_id_ != 0) return;
+  setsid();  // A signal to the command's process group must not reach it.
+  if (dup2(pipe_reader.get(), STDIN_FILENO) < 0) _exit(1);
+  closefrom(STDIN_FILENO + 1);
+  char byte = 0;
+  if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 0) _exit(1);
+  owner_process_id = getpid();
+  remove_temporary_paths();
+  _exit(0);
+}
+
+CleanupProcess::~CleanupProcess() {
+  if (process_id_ < 0) return;
+  kill(process_id_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
 }
 
 }  // namespace parareal::cli

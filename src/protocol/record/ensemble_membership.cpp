@@ -36,10 +36,11 @@ std::optional<pb::EnsembleMember> merge_memberships(const pb::RunDefinition& def
   const pb::EnsembleMember* stored = find_ensemble_member(definition);
   if (stored == nullptr) return other;
   pb::EnsembleMember member = *stored;
-  if (member.ensemble_id() != other.ensemble_id() ||
-      member.member_index() != other.member_index() || !add_member_settings(other, member)) {
+  if (member.ensemble_id() != other.ensemble_id() || member.member_index() != other.member_index())
     return std::nullopt;
-  }
+  const bool adds_varied_owner = other.has_varied_owner() && !member.has_varied_owner();
+  if (adds_varied_owner) member.set_has_varied_owner(true);
+  if (!add_member_settings(other, member) && !adds_varied_owner) return std::nullopt;
   return member;
 }
 

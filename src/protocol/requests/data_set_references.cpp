@@ -14,6 +14,8 @@ namespace {
 using DataSetIds = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr int kMaxConcurrentLookupCount = 64;
+// A submission normally creates its run within this time after it has stored its reference.
+constexpr Intervals kCreationDelay{2};
 
 void add_references(NodeContext& context, DataSetIds data_set_ids, const std::string& run_id,
                     bool is_confirmed, const ResponseHandler& handler) {
@@ -75,6 +77,11 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                     std::bind_front(&Deletion::handle_run, shared_from_this(), reference));
     }
     if (pending_count_ > 0 || !handler_) return;
+    if (!unknown_references_.empty()) {
+      ++pending_count_;
+      return context_.messenger.start_timer(
+          kCreationDelay, std::bind_front(&Deletion::repeat_lookups, shared_from_this()));
+    }
     const ResponseHandler handler = std::exchange(handler_, nullptr);
     // A holder could execute the request after the last of these runs has been deleted.
     if (const Result<void> checked = check_references_are_stale(data_set_, request_); !checked)
@@ -86,10 +93,20 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
  private:
+  void repeat_lookups() {
+    --pending_count_;
+    has_waited_ = true;
+    references_ = std::exchange(unknown_references_, {});
+    advance_lookups();
+  }
+
   void handle_run(const pb::DataSetReference& reference, const pb::ClientResponse& response) {
     --pending_count_;
-    if (has_error(response, ErrorCode::kNotFound) ||
-        (response.has_run() && !may_need_data_set(response.run(), data_set_id_))) {
+    const bool is_absent = has_error(response, ErrorCode::kNotFound);
+    if (is_absent && !response.is_run_deleted() && !reference.is_confirmed() && !has_waited_) {
+      unknown_references_.push_back(reference);
+    } else if (is_absent ||
+               (response.has_run() && !may_need_data_set(response.run(), data_set_id_))) {
       *request_.add_stale_references() = reference;
     }
     context_.runtime.defer([self = shared_from_this()] { self->advance_lookups(); });
@@ -99,7 +116,9 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   const std::string data_set_id_;
   const pb::DataSet data_set_;
   const bool is_dry_run_;
-  std::vector<pb::DataSetReference> references_;  // Those that are not looked up yet.
+  std::vector<pb::DataSetReference> references_;          // Those that are not looked up yet.
+  std::vector<pb::DataSetReference> unknown_references_;  // Their runs may be in creation.
+  bool has_waited_ = false;
   ResponseHandler handler_;
   pb::DataSetRequest::Delete request_;
   int pending_count_ = 0;

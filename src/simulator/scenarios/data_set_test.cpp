@@ -133,9 +133,36 @@ TEST(DataSetTest, NoAcknowledgedRunLosesItsDataSetToAConcurrentDeletion) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST(DataSetTest, DeletionWaitsForTheCreationOfAReferencedRun) {
+  std::set<bool> outcomes;
+  for (int delay_ms = -10; delay_ms <= 30; delay_ms += 2) {
+    SCOPED_TRACE(delay_ms);
+    Scenario scenario;
+    SimulatedCluster& cluster = scenario.get_cluster();
+    DataSetClient data_set(cluster);
+    data_set.import_parts();
+    scenario.get_loop().run_for(5s);
+    std::optional<pb::ClientResponse> submission;
+    scenario.get_loop().schedule(10ms, [&] {
+      cluster.retry_request(make_submission(scenario, data_set),
+                            [&](const pb::ClientResponse& response) { submission = response; });
+    });
+    scenario.get_loop().schedule(10ms + delay_ms * 1ms, [&] {
+      cluster.retry_request(data_set.make_deletion(), [](const pb::ClientResponse&) {});
+    });
+    scenario.get_loop().run_for(30s);
+    const bool is_acknowledged = submission.value().error_code() == 0;
+    EXPECT_NE(is_acknowledged, data_set.is_deleted());
+    EXPECT_EQ(cluster.execute_request(make_get_request(scenario.get_run_id())).has_run(),
+              is_acknowledged);
+    outcomes.insert(is_acknowledged);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 // promise-104
 TEST(DataSetTest, DISABLED_SubmissionThatADeletionOvertakesLeavesNoRun) {
-  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed)
+  for (uint64_t seed = 0; seed < 10 * kSeedCount && !HasFailure(); ++seed)
     race_submission_and_deletion(seed, /*checks_refused_run=*/true);
 }
 
