@@ -46,16 +46,41 @@ def _store_entry(name: str, entry: object, path: Path) -> object:
         )
     variable = keys.setdefault("variable", name)
     if isinstance(data, xarray.DataArray):
+        while variable in data.coords or variable in data.dims:
+            variable = keys["variable"] = f"{variable}_"
         data = data.to_dataset(name=variable)
     elif variable not in data:
         raise RefusedError(
             f"model.inputs.{name}.variable={variable!r}; expected one of {list(data.data_vars)}"
         )
-    data = data.copy()
+    data = data.copy().compute()  # A lazy array takes xarray's lock itself.
+    if data[variable].dtype.kind == "f" and variable not in data.indexes:
+        data[variable] = _apply_stored_type(data[variable])
     data[variable].attrs = _unpack_valid_range(data[variable].attrs, data[variable].encoding)
     data[variable].encoding = _select_encoding(name, data[variable])
     _write_dataset(data, path)
     return keys | {"path": path}
+
+
+def _apply_stored_type(array: Any) -> Any:
+    """Masks the default fill value of the array's file, and states the error of its packing."""
+    from netCDF4 import default_fillvals
+
+    numpy: Any = sys.modules["numpy"]  # xarray has imported it.
+    encoding = array.encoding
+    stored_type = numpy.dtype(encoding.get("dtype", array.dtype))
+    scale, offset = float(encoding.get("scale_factor", 1)), float(encoding.get("add_offset", 0))
+    epsilon = float(numpy.finfo(array.dtype).eps)
+    is_integer = stored_type.kind in "iu"
+    fill_value = default_fillvals.get(stored_type.str[1:]) if stored_type.itemsize > 1 else None
+    array = array.variable.to_base_variable().copy(deep=False)
+    if fill_value and "_FillValue" not in encoding | array.attrs and "_Unsigned" not in encoding:
+        value = numpy.float64(fill_value * scale + offset)
+        tolerance = abs(scale) / 2 if is_integer else epsilon * abs(value)
+        array.values = numpy.where(abs(array.values - value) <= tolerance, numpy.nan, array.values)
+    if is_integer and "scale_factor" in encoding:
+        array.attrs["parareal_packing_error"] = abs(scale) / 2 + epsilon * abs(offset)
+    return array
 
 
 def _select_encoding(name: str, array: Any) -> dict[str, Any]:
@@ -79,7 +104,6 @@ def _write_dataset(dataset: Any, path: Path) -> None:
 
     from parareal._netcdf_lock import NETCDF_LOCK
 
-    dataset = dataset.compute()  # A lazy array takes xarray's lock itself.
     with NETCDF_LOCK:
         store = NetCDF4DataStore.open(  # type: ignore[no-untyped-call]
             path, mode="w", lock=NETCDF_LOCK

@@ -10,7 +10,7 @@ import netCDF4
 import xarray
 
 from parareal._netcdf_lock import NETCDF_LOCK
-from parareal.errors import PararealError
+from parareal.errors import PararealError, RefusedError
 
 _PATH_LOCKS: "weakref.WeakValueDictionary[Path, threading.Lock]" = weakref.WeakValueDictionary()
 
@@ -77,6 +77,11 @@ def open_dataset(
     path: str | os.PathLike[str], fetch: Callable[[], Path], id_name: str, expected_ids: list[str]
 ) -> xarray.Dataset:
     """Opens the file that `fetch` writes to `path`, if its `id_name` is in `expected_ids`."""
+    if Path(path).suffix.lower() == ".zarr":
+        raise RefusedError(
+            f"path={path} is Zarr; expected a NetCDF file, or call fetch_netcdf and "
+            "xarray.open_zarr"
+        )
     with NETCDF_LOCK:
         path_lock = _PATH_LOCKS.setdefault(Path(path).resolve(), threading.Lock())
     with path_lock:

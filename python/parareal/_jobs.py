@@ -134,8 +134,11 @@ def _convert_value(value: Any) -> object:
         return dict(value)
     if isinstance(value, date):
         return str(value)
-    if hasattr(value, "run_id"):  # A Run or RunStatus.
+    # A Run or RunStatus. A DataArray may have a coordinate of that name.
+    if isinstance(getattr(value, "run_id", None), str):
         return value.run_id
+    if getattr(value, "dims", None) == ():  # An element of a DataArray.
+        value = value.values
     if hasattr(value, "tolist"):  # A NumPy scalar or array.
         plain_value = value.tolist()
         kind = getattr(getattr(value, "dtype", None), "kind", "")

@@ -3,11 +3,16 @@
 from pathlib import Path
 from typing import Any
 
+import netCDF4
 import numpy
 import parareal
 import pytest
 import xarray
 from parareal._arrays import store_input_arrays
+from parareal._datasets import open_dataset
+from parareal._jobs import normalize_job
+from support.harness import BINARY_DIRECTORY
+from support.netcdf_files import make_dataset
 
 
 def read_stored_input(entry: object) -> Any:
@@ -51,3 +56,52 @@ def test_decoded_grid_mapping_is_kept(tmp_path: Path) -> None:
     xarray.Dataset(variables).to_netcdf(tmp_path / "input.nc")
     array = xarray.load_dataset(tmp_path / "input.nc", decode_coords="all").field
     assert read_stored_input(array).attrs["grid_mapping"] == "crs"
+
+
+@pytest.mark.parametrize(
+    ("stored_type", "land_value", "keys"),
+    [("i2", 0, {"missing_value": [0]}), ("i2", 0, {}), ("i2", None, {}), ("f4", None, {})],
+)
+def test_unpacked_array_has_the_land_of_its_file(
+    tmp_path: Path, stored_type: str, land_value: int | None, keys: dict[str, object]
+) -> None:
+    """Without a `land_value`, land has the default fill value of `stored_type`."""
+    path = tmp_path / "input.nc"
+    dataset = make_dataset(10, lat=numpy.arange(10.0), lon=numpy.arange(12.0))
+    dataset.to_netcdf(path)
+    values = numpy.ma.array(numpy.random.default_rng(0).uniform(8, 20, dataset.thetao.shape))
+    values[..., :4] = numpy.ma.masked if land_value is None else land_value
+    with netCDF4.Dataset(path, "a") as file:
+        variable = file.createVariable("packed", stored_type, dataset.thetao.dims)
+        variable.units = "degC"
+        if stored_type == "i2":
+            variable.setncatts({"scale_factor": 0.00047, "add_offset": 15.00016})
+        variable[:] = values
+
+    def summarize_report(entry: dict[str, object]) -> tuple[int, int]:
+        job = {"steps": 1, "slices": 1, "model": {"inputs": {"initial_temperature": entry | keys}}}
+        report = parareal.inspect_inputs(job, executable=BINARY_DIRECTORY / "parareal")
+        summary = report["inputs"]["initial_temperature"]["values"]
+        return summary["missing_count"], len(report["missing_keys"])
+
+    array = xarray.load_dataset(path).packed
+    original = array.copy(deep=True)
+    expected = summarize_report({"path": path, "variable": "packed"})
+    assert expected != (0, 0)
+    assert summarize_report({"data": array}) == expected
+    assert array.identical(original)
+
+
+def test_coordinate_is_an_input_under_its_own_name() -> None:
+    array = xarray.Dataset(coords={"field": [5.0, 15.0]}).field
+    assert read_stored_input(array).values.tolist() == [5, 15]
+
+
+def test_element_of_an_ensembles_run_ids_is_text() -> None:
+    dataset = xarray.Dataset(coords={"run_id": ("member", ["first", "second"])})
+    assert normalize_job({"continue_from": dataset.run_id[1]})["continue_from"] == "second"
+
+
+def test_zarr_path_is_refused_before_the_download() -> None:
+    with pytest.raises(parareal.RefusedError, match="open_zarr"):
+        open_dataset("result.zarr", lambda: pytest.fail("it was downloaded"), "run_id", [])

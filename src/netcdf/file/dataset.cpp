@@ -280,8 +280,10 @@ std::array<double, 2> Variable::get_valid_range() const {
 }
 
 double Variable::get_packing_error() const {
-  return is_packed_integer() ? std::abs(get_first_or(get_numeric_attribute("scale_factor"), 0)) / 2
-                             : 0;
+  if (is_packed_integer())
+    return std::abs(get_first_or(get_numeric_attribute("scale_factor"), 0)) / 2;
+  // The Python client sets it for values that xarray has unpacked.
+  return get_first_or(get_numeric_attribute("parareal_packing_error"), 0);
 }
 
 std::vector<double> Variable::list_converted_fill_values() const {
