@@ -122,6 +122,7 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
     RETURN_IF_ERROR(check_state_rule(model, launch, index));
   LaunchFiles files;
   files.start_files = launch.get_staged_files().start_files;
+  files.newest_start_file_count = launch.get_staged_files().newest_start_file_count;
   for (const StateFile& state_file : launch.list_state_files()) {
     const Result<LaunchFile> file = describe_state_file(model, launch, state_file);
     RETURN_IF_ERROR(file);

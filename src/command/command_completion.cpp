@@ -76,8 +76,10 @@ Result<CompletedProblem> complete_command_problem(const ModelImage& image, pb::P
   pb::SchemeParameters& scheme = *problem.mutable_scheme();
   scheme.set_version(kSchemeVersion);
   scheme.set_coarse_solver_index(-1);
-  scheme.set_predicted_work_ratio(1);
-  scheme.set_predicted_chain_ratio(1);
+  // The task launches its slice, the next one, and both at once.
+  const double work_ratio = compares_every_restart(problem) && problem.slice_count() > 1 ? 4 : 1;
+  scheme.set_predicted_work_ratio(work_ratio);
+  scheme.set_predicted_chain_ratio(work_ratio);
   scheme.set_reason(pb::SCHEME_REASON_NO_COARSE_SOLVER);
   return CompletedProblem{problem, describe_command_state(problem.model().command())};
 }

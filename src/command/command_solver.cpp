@@ -59,7 +59,8 @@ restart::SplitCheckOptions make_split_check_options(const pb::Problem& problem) 
                    Calendar(static_cast<Calendar::Kind>(model.calendar())), model.dt_s()},
       // Release 0.5.0 has checked every start, and its certificates count that work.
       .begins_chain = problem.model().inputs().empty() &&
-                      problem.model().version() != kFirstCommandModelVersion};
+                      problem.model().version() != kFirstCommandModelVersion,
+      .compares_every_restart = compares_every_restart(problem)};
   for (int index = 0; index < problem.slice_count(); ++index) {
     options.boundary_steps.push_back(options.boundary_steps.back() +
                                      get_step_range(problem, index).step_count);
@@ -174,7 +175,7 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
     const Result<restart::SplitCheckResult> check = restart::check_split(context);
     RETURN_IF_ERROR(check);
     archives.check_step_count = context.launched_step_count - steps.step_count -
-                                (is_first_version ? check->added_step_count : 0);
+                                (is_first_version ? context.added_step_count : 0);
     archives.check_summary = check->summary;
     archives.checked_scope = check->scope;
     return check->first_slice;

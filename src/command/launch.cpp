@@ -15,6 +15,11 @@ constexpr off_t kForwardedLogSizeBytes = off_t{64} << 10;
 
 }  // namespace
 
+bool compares_every_restart(const pb::Problem& problem) {
+  return problem.model().version() == kCommandModelVersion &&
+         !problem.model().command().samples_restarts();
+}
+
 Launch::Launch(const ModelImage& image, const pb::Problem& problem, StepRange steps,
                bool carries_files)
     : image_(image),

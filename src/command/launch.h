@@ -18,6 +18,10 @@ inline constexpr const char* kFirstCommandModelVersion = "command";
 inline constexpr const char* kSecondCommandModelVersion = "command-2";
 inline constexpr const char* kCommandModelVersion = "command-3";
 
+// Whether each slice's task compares the next restart with one launch. The certificates of earlier
+// versions count no such work.
+bool compares_every_restart(const pb::Problem& problem);
+
 struct StateFile : ArchiveSource {
   // The launch has not produced its content: it has left a start file, or copied or moved one.
   bool is_carried;

@@ -132,6 +132,18 @@ std::string StateNames::apply_rule(int rule_index, const std::string& written_na
                       : substitute_match(written_name, write_patterns_[rule_index], read);
 }
 
+const std::string& StateNames::get_read_pattern(size_t rule_index) const {
+  const std::string& read = read_patterns_[rule_index];
+  return read.empty() ? write_patterns_[rule_index] : read;
+}
+
+bool StateNames::is_read_name(const std::string& name) const {
+  for (size_t index = 0; index < write_patterns_.size(); ++index) {
+    if (find_matching_pattern({get_read_pattern(index)}, name)) return true;
+  }
+  return false;
+}
+
 std::optional<std::string> StateNames::find_written_name(const std::string& read_name) const {
   for (size_t index = 0; index < read_patterns_.size(); ++index) {
     const std::string& read = read_patterns_[index];
@@ -148,13 +160,9 @@ std::optional<std::string> StateNames::find_written_name(const std::string& read
 }
 
 bool StateNames::shares_wildcard_rule(const StateNames& next) const {
-  const auto get_read_pattern = [](const StateNames& names, size_t index) -> const std::string& {
-    const std::string& read = names.read_patterns_[index];
-    return read.empty() ? names.write_patterns_[index] : read;
-  };
   for (size_t index = 0; index < write_patterns_.size(); ++index) {
-    const std::string& pattern = get_read_pattern(*this, index);
-    if (pattern == get_read_pattern(next, index) &&
+    const std::string& pattern = get_read_pattern(index);
+    if (pattern == next.get_read_pattern(index) &&
         pattern.find_first_of("*?[") != std::string::npos) {
       return true;
     }

@@ -41,6 +41,8 @@ class StateNames {
   Result<std::string> get_read_name(const std::string& written_name) const;
   // Requires that the rule matches.
   std::string apply_rule(int rule_index, const std::string& written_name) const;
+  // Whether a launch may read a restart file of that name.
+  bool is_read_name(const std::string& name) const;
   // Inverts get_read_name. Returns nothing if no rule, or only one for a single file, gives it.
   std::optional<std::string> find_written_name(const std::string& read_name) const;
   // Whether a rule for several files reads the same names here and in `next`, so that a launch
@@ -48,6 +50,8 @@ class StateNames {
   bool shares_wildcard_rule(const StateNames& next) const;
 
  private:
+  const std::string& get_read_pattern(size_t rule_index) const;
+
   std::vector<std::string> write_patterns_;
   std::vector<std::string> read_patterns_;  // Empty for a rule that keeps the names.
 };

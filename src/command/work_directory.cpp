@@ -99,8 +99,17 @@ Result<void> wait_for_new_change_time(const fs::path& directory) {
 class ModelFileStager {
  public:
   ModelFileStager(const fs::path& directory, const ModelImage& image, const LaunchPlan& plan,
-                  const TemplateVariables& variables)
-      : directory_(directory), image_(image), plan_(plan), variables_(variables) {}
+                  const TemplateVariables& variables, const StateNames& state_names,
+                  bool copies_restart_files)
+      : directory_(directory),
+        image_(image),
+        plan_(plan),
+        variables_(variables),
+        state_names_(state_names),
+        copies_restart_files_(copies_restart_files) {}
+
+  // Of the model's restart files that stage_files has staged.
+  const std::vector<std::string>& get_restart_names() const { return restart_names_; }
 
   Result<void> stage_files() {
     RETURN_IF_ERROR(stage_directory(""));
@@ -151,7 +160,11 @@ class ModelFileStager {
       return is_merged ? stage_directory(name) : Result<void>();
     }
     if (fs::is_directory(source_status) && !entry.is_symlink()) return stage_directory(name);
-    const bool needs_copy = fs::is_regular_file(source_status) && is_declared_as_written(name);
+    const bool is_regular = fs::is_regular_file(source_status);
+    const bool is_restart = is_regular && state_names_.is_read_name(name);
+    if (is_restart) restart_names_.push_back(name);
+    const bool needs_copy =
+        (is_restart && copies_restart_files_) || (is_regular && is_declared_as_written(name));
     if (entry.is_symlink()) {
       const fs::path link_target =
           fs::canonical(entry).lexically_relative(fs::canonical(image_.model_directory));
@@ -206,6 +219,9 @@ class ModelFileStager {
   const ModelImage& image_;
   const LaunchPlan& plan_;
   const TemplateVariables& variables_;
+  const StateNames& state_names_;
+  const bool copies_restart_files_;
+  std::vector<std::string> restart_names_;
   std::map<fs::path, fs::path> declared_links_;  // The target of each link that a pattern matches.
 };
 
@@ -231,9 +247,9 @@ Result<StagedFiles> stage_state(const fs::path& directory, const BlobFile& start
   int newest_rank = orders_times ? 1 : 0;
   for (const auto& [name, rank] : *ranks) newest_rank = std::max(newest_rank, rank + 1);
   const auto is_newest = [&](const auto& entry) { return !ranks->contains(entry.first); };
-  if (overrides.time_direction < 0)
-    newest_rank += static_cast<int>(std::ranges::count_if(read_names, is_newest));
   StagedFiles files;
+  files.newest_start_file_count = static_cast<int>(std::ranges::count_if(read_names, is_newest));
+  if (overrides.time_direction < 0) newest_rank += files.newest_start_file_count;
   for (const auto& [name, read_name] : read_names) {
     if (overrides.is_omitted && overrides.is_omitted(name) && fs::remove(directory / read_name))
       continue;
@@ -261,7 +277,18 @@ Result<StagedFiles> create_work_directory(
           : StagedFiles();
   RETURN_IF_ERROR(state_files);
   StagedFiles files = *std::move(state_files);
-  RETURN_IF_ERROR(ModelFileStager(directory, image, plan, variables).stage_files());
+  const bool begins_chain = files.state_names.empty();
+  const int direction = begins_chain ? overrides.time_direction : 0;
+  ModelFileStager stager(directory, image, plan, variables, state_names, direction != 0);
+  RETURN_IF_ERROR(stager.stage_files());
+  const std::vector<std::string>& names = stager.get_restart_names();
+  if (begins_chain) files.newest_start_file_count = static_cast<int>(names.size());
+  for (int64_t index = 0; direction != 0 && index < std::ssize(names); ++index) {
+    const int64_t rank =
+        std::min(direction > 0 ? index : std::ssize(names) - 1 - index, kMaxArchiveFileCount);
+    RETURN_IF_ERROR(
+        mark_as_staged(directory / names[index], {kStagedFileTimeS + kTimeStepS * rank, 0}));
+  }
   files.statuses = list_regular_files(directory);
   RETURN_IF_ERROR(assign_unique_times(directory, plan, files));
   RETURN_IF_ERROR(wait_for_new_change_time(directory));

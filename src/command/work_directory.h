@@ -27,6 +27,7 @@ struct StagedFiles {
   std::map<std::string, struct stat> statuses;  // Of each regular file, before the launch.
   std::vector<std::string> state_names;         // The `read` names of the start state.
   std::map<std::string, bool> start_files;      // As restart::LaunchFiles::start_files.
+  int newest_start_file_count = 0;              // Likewise.
 };
 
 enum class FileChange {

@@ -178,8 +178,10 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
       estimate_transfer_time_s(problem.state_size_bytes(), costs.transfer_bytes_per_s);
   task_cost_s_ = fine_solve_s + transfer_s;
   if (chain_work_ > 0) chain_transfer_s_ = transfer_s * unsaved_count / chain_work_;
-  if (has_command_model(problem) && input.accepted_count == 0)
-    chain_work_ += std::min<double>(kSplitCheckSolveCount, problem.slice_count());
+  if (has_command_model(problem) && input.accepted_count == 0) {
+    chain_work_ += std::min<double>(kSplitCheckSolveCount, problem.slice_count()) /
+                   std::max(scheme.predicted_work_ratio(), 1.0);
+  }
   // The chain's gang recomputes lost slices.
   chain_work_ += input.recomputing_slice_count * input.work_ratio;
   const pb::GangUsage& usage = demand.gang_usage();

@@ -161,6 +161,7 @@ void read_command_model(JsonReader& table, pb::CommandModel& model) {
   read_texts(table, "launch_dependent_variables", *model.mutable_launch_dependent_variables());
   read_texts(table, "volatile_attributes", *model.mutable_volatile_attributes());
   model.set_progress_timeout_s(table.get_number("progress_timeout_s", 1, kMaxProgressTimeoutS, 0));
+  model.set_samples_restarts(!table.get_boolean("check_every_restart", true));
   read_clock(table, model);
   for (const std::string& key : table.get_unread_keys()) {
     if (key == "step_multiple" || key == "slots_per_solve")
@@ -190,6 +191,7 @@ json format_command_model(const pb::CommandModel& model) {
     table["volatile_attributes"] = model.volatile_attributes();
   if (model.progress_timeout_s() > 0)
     table["progress_timeout_s"] = format_number(model.progress_timeout_s());
+  if (model.samples_restarts()) table["check_every_restart"] = false;
   if (model.dt_s() > 0) table["dt_s"] = format_number(model.dt_s());
   if (!model.start_date().empty()) table["start_date"] = model.start_date();
   if (model.calendar() != 0) table["calendar"] = get_choice_name(kCalendarNames, model.calendar());

@@ -60,21 +60,6 @@ struct RepeatedLaunch {
     return !*is_equal;
   }
 
-  // Returns those of `mask_keys` on whose carried files the launch depends.
-  Result<std::set<uint64_t>> list_required_masks(const std::set<uint64_t>& mask_keys) const {
-    std::set<uint64_t> required_keys;
-    Result<bool> is_dependent =
-        mask_keys.empty() ? false : differs_without({.carried_keys = mask_keys}, files);
-    RETURN_IF_ERROR(is_dependent);
-    if (!*is_dependent) return required_keys;
-    for (const uint64_t key : mask_keys) {
-      if (mask_keys.size() > 1) is_dependent = differs_without({.carried_keys = {key}}, files);
-      RETURN_IF_ERROR(is_dependent);
-      if (*is_dependent) required_keys.insert(key);
-    }
-    return required_keys.empty() ? mask_keys : required_keys;  // Any one of them may suffice.
-  }
-
   // Whether the launch succeeds without the carried files, and then depends on the written ones.
   Result<bool> uses_written_files(const StartFileSelection& selection) const {
     const Result<LaunchFiles> others = run_without({.carried_keys = selection.carried_keys});
@@ -94,42 +79,6 @@ struct RepeatedLaunch {
   const LaunchFiles* previous = nullptr;  // As LaunchRequest::previous.
 };
 
-// The files of one launch get one time, since their order is not repeatable. A model that leaves
-// files unwritten may choose among them by their times, so each set of masks is tested once.
-Result<void> check_time_order(const RepeatedLaunch& launch, pb::CarriedFileEvidence& evidence) {
-  std::multiset<std::string> masks;
-  for (const auto& [name, is_carried] : launch.files.start_files) {
-    if (!is_carried) masks.insert(mask_numbers(name));
-  }
-  if (has_carried_files(launch.files.state) || masks.size() < launch.files.start_files.size())
-    evidence.set_has_carried_files(true);
-  std::string listing;
-  for (const std::string& mask : masks) listing += mask + "//";
-  const uint64_t key = compute_evidence_key(listing);
-  if (masks.size() < 2 || !evidence.has_carried_files() ||
-      std::ranges::count(evidence.ordered_listing_keys(), key) > 0) {
-    return {};
-  }
-  evidence.add_ordered_listing_keys(key);
-  for (const int direction : {1, -1}) {
-    const Result<LaunchFiles> others =
-        launch.context.run_launch(launch.start_step, launch.end_step, nullptr, "",
-                                  {.is_probe = true, .time_direction = direction});
-    if (!others && is_model_error(others.error())) continue;
-    RETURN_IF_ERROR(others);
-    const Result<bool> is_equal = has_equal_written_files(launch.context, launch.files, *others);
-    remove_files(*others);
-    RETURN_IF_ERROR(is_equal);
-    if (*is_equal) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "restarting changes the model's state: the launch from step {} depends on "
-                      "the modification times of restart files that one launch has written, which "
-                      "a state does not keep. Let the command remove all but the last of them",
-                      launch.start_step);
-  }
-  return {};
-}
-
 }  // namespace
 
 bool has_carried_files(std::span<const LaunchFile> state) {
@@ -141,40 +90,6 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
   Result<bool> is_equal =
       context.is_identical(list_written_files(files.state), list_written_files(others.state));
   return is_equal && *is_equal ? context.is_identical(files.outputs, others.outputs) : is_equal;
-}
-
-Result<bool> find_required_files(const SplitCheckContext& context, int64_t start_step,
-                                 int64_t end_step, const LaunchFiles& files,
-                                 pb::CarriedFileEvidence& evidence) {
-  const auto [carried_keys, written_keys] = select_all_start_files(files);
-  const RepeatedLaunch launch{context, start_step, end_step, files};
-  RETURN_IF_ERROR(check_time_order(launch, evidence));
-  std::string listing;
-  for (const auto& [name, is_carried] : files.start_files)
-    listing += fmt::format("{}/{}/", is_carried, name);
-  const uint64_t listing_key = carried_keys.empty() ? 0 : compute_evidence_key(listing);
-  // A model's choice among its restart files changes only with these names.
-  if (listing_key == evidence.listing_key()) return false;
-  evidence.set_listing_key(listing_key);
-  std::set<uint64_t> untested_keys = carried_keys;
-  for (const uint64_t key : evidence.required_mask_keys()) untested_keys.erase(key);
-  const Result<std::set<uint64_t>> required_keys = launch.list_required_masks(untested_keys);
-  RETURN_IF_ERROR(required_keys);
-  evidence.mutable_required_mask_keys()->Add(required_keys->begin(), required_keys->end());
-  bool needs_comparison = !required_keys->empty();
-  // Required files cannot be left out. A slice that mistakes one for the newest ignores that.
-  for (const uint64_t key : evidence.required_mask_keys()) {
-    if (!carried_keys.contains(key) || !written_keys.contains(key) ||
-        std::ranges::count(evidence.ignored_mask_keys(), key) > 0) {
-      continue;
-    }
-    const Result<bool> is_used = launch.differs_without({.written_keys = {key}}, files);
-    RETURN_IF_ERROR(is_used);
-    if (*is_used) continue;
-    evidence.add_ignored_mask_keys(key);
-    needs_comparison = true;
-  }
-  return needs_comparison;
 }
 
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,
@@ -215,17 +130,25 @@ Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_
   return std::string();
 }
 
-Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files) {
-  const std::vector<int64_t>& steps = context.options.boundary_steps;
-  pb::CarriedFileEvidence evidence;
-  RETURN_IF_ERROR(check_time_order({context, steps[0], steps[1], files}, evidence));
-  const Result<std::string> name = find_displaced_file(context, steps[0], steps[1], nullptr, files);
-  RETURN_IF_ERROR(name);
-  if (name->empty()) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "restarting changes the model's state: the launch from step {} reads an "
-                    "older restart file instead of {}. {}",
-                    steps[0], *name, kCarriedFileRemedy);
+Result<std::string> find_file_with_required_predecessor(const SplitCheckContext& context,
+                                                        int64_t start_step, int64_t end_step,
+                                                        const LaunchFiles& files) {
+  const RepeatedLaunch launch{context, start_step, end_step, files};
+  std::set<uint64_t> untested_keys = select_all_start_files(files).carried_keys;
+  for (const auto& [name, is_carried] : files.start_files) {
+    const uint64_t key = compute_mask_key(name);
+    if (is_carried || untested_keys.erase(key) == 0) continue;
+    const Result<bool> is_dependent = launch.differs_without({.carried_keys = {key}}, files);
+    RETURN_IF_ERROR(is_dependent);
+    if (*is_dependent) return name;
+  }
+  return std::string();
+}
+
+Result<bool> uses_preceding_launch(const SplitCheckContext& context, int64_t start_step,
+                                   int64_t end_step, const LaunchFiles& files) {
+  return RepeatedLaunch{context, start_step, end_step, files}.differs_without(
+      {.written_keys = select_all_start_files(files).written_keys}, files);
 }
 
 }  // namespace parareal::restart

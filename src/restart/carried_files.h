@@ -1,6 +1,6 @@
 // A state carries each restart file that its launch has left unwritten, as one directory would. A
 // model may need such a file, or mistake it for its latest restart. Only a comparison with one
-// launch tells which, and a launch without the file shows whether that comparison is needed.
+// launch tells which. Where none can be made, launches without some files show which ones it uses.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,6 @@
 #include "common/result.h"
 #include "restart/check_context.h"
 #include "restart/launch_file.h"
-#include "restart/restart.pb.h"
 
 namespace parareal::restart {
 
@@ -25,21 +24,20 @@ bool has_carried_files(std::span<const LaunchFile> state);
 Result<bool> has_equal_written_files(const SplitCheckContext& context, const LaunchFiles& files,
                                      const LaunchFiles& others);
 
-// Returns whether `files`, which a slice has written, depend on carried files of its start state
-// that no earlier slice has required, or ignore the newest of such files for the first time. Then
-// it adds them to `evidence`, and the caller must compare the slice with one launch.
-Result<bool> find_required_files(const SplitCheckContext& context, int64_t start_step,
-                                 int64_t end_step, const LaunchFiles& files,
-                                 pb::CarriedFileEvidence& evidence);
-
 // Returns the name of a start file that the launch which has written `files` ignores, but uses once
 // carried files are gone, or else an empty string. `previous` is as LaunchRequest::previous.
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,
                                         int64_t end_step, const LaunchFiles* previous,
                                         const LaunchFiles& files);
 
-// No launch can cross the start of a continuation, whose first slice has written `files`. So this
-// fails with kInvalidArgument if that slice has a displaced file.
-Result<void> check_inherited_files(const SplitCheckContext& context, const LaunchFiles& files);
+// Returns the name of a start file that the preceding launch has written, if this launch depends on
+// a carried file whose name differs only in numbers. Otherwise returns an empty string.
+Result<std::string> find_file_with_required_predecessor(const SplitCheckContext& context,
+                                                        int64_t start_step, int64_t end_step,
+                                                        const LaunchFiles& files);
+
+// Whether the launch depends on any start file that the preceding launch has written.
+Result<bool> uses_preceding_launch(const SplitCheckContext& context, int64_t start_step,
+                                   int64_t end_step, const LaunchFiles& files);
 
 }  // namespace parareal::restart

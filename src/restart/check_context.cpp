@@ -1,5 +1,7 @@
 #include "restart/check_context.h"
 
+#include <thread>
+
 #include "common/file.h"
 
 namespace parareal::restart {
@@ -29,6 +31,17 @@ Result<std::string> SplitCheckContext::compare_files(
     std::span<const LaunchFile> reference_files) const {
   return inspector.compare_files(operation, scratch_directory, files, reference_files,
                                  options.launch_dependent_variables);
+}
+
+Result<void> SplitCheckContext::run_added_check(const std::function<Result<void>()>& check) const {
+  const int64_t other_step_count = launched_step_count - added_step_count;
+  Result<void> outcome = check();
+  added_step_count = launched_step_count - other_step_count;
+  return outcome;
+}
+
+void SplitCheckContext::wait_for_new_stamps() const {
+  std::this_thread::sleep_for(options.stamp_resolution);
 }
 
 bool is_model_error(const Error& error) {

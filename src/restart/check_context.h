@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct SplitCheckOptions {
   StepCalendar calendar{};
   // The run starts from the model's own files, at any step, and so not with a restart.
   bool begins_chain = false;
+  // Otherwise only those that the evidence does not cover, or that follow carried files.
+  bool compares_every_restart = false;
   std::chrono::seconds stamp_resolution{1};  // The least time between compared launches.
 };
 
@@ -40,6 +43,9 @@ struct SplitCheckContext {
   Result<std::string> compare_files(pb::InspectionRequest::Operation operation,
                                     std::span<const LaunchFile> files,
                                     std::span<const LaunchFile> reference_files) const;
+  // Counts the launches of `check` in `added_step_count`.
+  Result<void> run_added_check(const std::function<Result<void>()>& check) const;
+  void wait_for_new_stamps() const;
 
   const SplitCheckOptions& options;
   const std::filesystem::path& scratch_directory;  // Exists, and the caller removes it.
@@ -47,6 +53,7 @@ struct SplitCheckContext {
   const FileInspector& inspector;
   mutable int launch_count = 0;
   mutable int64_t launched_step_count = 0;
+  mutable int64_t added_step_count = 0;  // Of those, in checks that release 0.5.0 did not have.
 };
 
 // Whether a launch has failed because of the model or its templates, and not of this host.

@@ -21,9 +21,9 @@ struct RepeatedSlice {
 
 // `slices` are the latest ones before the slice of `slice_index`, which has written `files`.
 // Returns the refusal, or an empty string.
-Result<std::string> compare_with_one_launch(const SplitCheckContext& context, size_t slice_index,
-                                            const std::deque<RepeatedSlice>& slices,
-                                            const LaunchFiles& files) {
+Result<std::string> compare_stored_slices(const SplitCheckContext& context, size_t slice_index,
+                                          const std::deque<RepeatedSlice>& slices,
+                                          const LaunchFiles& files) {
   const std::vector<int64_t>& steps = context.options.boundary_steps;
   const Result<LaunchFiles> whole =
       context.run_launch(steps[slice_index - 1], steps[slice_index + 1],
@@ -75,8 +75,7 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
     if (*is_equal) return RepeatedSlice{*stored, *complete};
   }
   Result<std::string> refusal =
-      has_same_start ? std::string()
-                     : compare_with_one_launch(context, slice_index, slices, *stored);
+      has_same_start ? std::string() : compare_stored_slices(context, slice_index, slices, *stored);
   // The model cannot launch two slices. It may still show that the carried files are the mistake.
   if (!refusal && is_model_error(refusal.error())) {
     const Result<std::string> name = complete ? find_displaced_file(context, start_step, end_step,

@@ -60,6 +60,9 @@ struct LaunchFiles {
   std::vector<LaunchFile> state;
   std::vector<LaunchFile> outputs;
   std::map<std::string, bool> start_files{};  // Whether each file of the start state is carried.
+  // Of the restart files that it got with one time, the latest: those that the preceding launch has
+  // written, or without a start state those of model.directory.
+  int newest_start_file_count = 0;
 };
 
 using NamePredicate = std::function<bool(const std::string& name)>;

@@ -92,7 +92,8 @@ Result<void> RestartEvidence::load(const std::string& bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the task's restart_evidence is malformed");
   for (const Series& series : message.series()) series_[series.key()] = series;
   for (const SliceEnd& end : message.slice_ends()) slice_ends_[end.kind_key()] = end;
-  carried_files_ = message.carried_files();
+  next_restart = message.next_restart();
+  has_carried_files = message.has_carried_files();
   return {};
 }
 
@@ -111,7 +112,8 @@ Result<std::string> RestartEvidence::serialize() const {
     message.mutable_series()->rbegin()->set_key(key);
   }
   for (const auto& [key, end] : slice_ends_) *message.add_slice_ends() = end;
-  if (carried_files_.ByteSizeLong() > 0) *message.mutable_carried_files() = carried_files_;
+  if (next_restart.step() != 0) *message.mutable_next_restart() = next_restart;
+  message.set_has_carried_files(has_carried_files);
   return message.SerializeAsString();
 }
 

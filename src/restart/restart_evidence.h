@@ -39,7 +39,8 @@ class RestartEvidence {
   // Records what the next slice may write again. add_slice does that too.
   Result<void> set_slice_end(int64_t end_step, std::span<const LaunchFile> outputs);
 
-  pb::CarriedFileEvidence& get_carried_file_evidence() { return carried_files_; }
+  pb::RestartEvidence::NextRestart next_restart;
+  bool has_carried_files = false;  // In any state so far.
 
  private:
   // Returns a kind whose first output differs from the preceding slice's last, or an empty string.
@@ -48,7 +49,6 @@ class RestartEvidence {
   const StepCalendar calendar_;
   std::map<uint64_t, pb::RestartEvidence::Series> series_;
   std::map<uint64_t, pb::RestartEvidence::SliceEnd> slice_ends_;
-  pb::CarriedFileEvidence carried_files_;
 };
 
 }  // namespace parareal::restart

@@ -55,8 +55,12 @@ class RestartEvidenceTest : public testing::Test {
 
   Result<LaunchFiles> run_model(const LaunchRequest& request) {
     launched_step_count_ += request.end_step - request.start_step;
-    int64_t sample_count =
-        request.previous != nullptr ? std::stoll(read_content(request.previous->state[0])) : 0;
+    const LaunchFiles* previous = request.previous;
+    if (previous == nullptr && request.start_step > 0) previous = &stored_start_;
+    int64_t sample_count = previous != nullptr ? std::stoll(read_content(previous->state[0])) : 0;
+    if (request.start_step == inexact_step_) ++sample_count;
+    if (request.overrides.is_probe && fails_probes_)
+      return make_error(ErrorCode::kModelFailure, "a rank was killed");
     Means means = compute_means(request.start_step, request.end_step, sample_count);
     if (initial_value_) means[request.start_step] = *initial_value_;
     LaunchFiles files{{write_text_file(request.directory / "state",
@@ -87,9 +91,12 @@ class RestartEvidenceTest : public testing::Test {
     for (int index = 1; index < slice_count; ++index) {
       const std::filesystem::path directory = root.get_path() / fmt::format("slice_{}", index);
       create_directory(directory);
-      files = *launch({step_count * index, step_count * (index + 1), &files, directory, ""});
-      const Result<std::string> evidence = check_later_slice(
-          {options_, directory, launch, inspector_}, index, step_count * (index + 1), files, scope);
+      stored_start_ = files;
+      files = *launch({step_count * index, step_count * (index + 1), nullptr, directory, ""});
+      const SplitCheckContext context{options_, directory, launch, inspector_};
+      const Result<std::string> evidence =
+          check_later_slice(context, index, step_count * (index + 1), files, scope);
+      counted_step_count_ += context.launched_step_count;
       if (!evidence) return evidence.error().message;
       scope.evidence = *evidence;
     }
@@ -121,7 +128,11 @@ class RestartEvidenceTest : public testing::Test {
   bool saves_sums_ = false;
   bool has_varying_size_ = false;         // Of kFileForEachMean, as if it were compressed.
   std::optional<int64_t> initial_value_;  // Each launch writes it as the mean of its first step.
+  int64_t inexact_step_ = -1;             // A launch from it counts one sample too many.
+  bool fails_probes_ = false;
+  LaunchFiles stored_start_;  // Of the current slice.
   int64_t launched_step_count_ = 0;
+  int64_t counted_step_count_ = 0;  // As the work of the later slices' checks.
 };
 
 TEST_F(RestartEvidenceTest, ComparesAMeanThatOnlyTheColdStartHadWritten) {
@@ -181,6 +192,21 @@ TEST_F(RestartEvidenceTest, AddsNoLaunchWhileTheSlicesKeepTheirPhase) {
   EXPECT_EQ(launched_step_count_, (10 + 3) * 365);
 }
 
+TEST_F(RestartEvidenceTest, FindsEachInexactRestartEvenIfItsFirstComparisonFails) {
+  ends_period_ = [](int64_t step) { return step % 5 == 0; };
+  options_.compares_every_restart = true;
+  for (const bool fails_probes : {false, true}) {
+    fails_probes_ = fails_probes;
+    for (inexact_step_ = 10; inexact_step_ < 60; inexact_step_ += 10) {
+      EXPECT_THAT(run_slices(10, 6),
+                  HasSubstr(fmt::format("with a restart at step {} differ", inexact_step_)));
+    }
+    counted_step_count_ = 0;
+    EXPECT_EQ(run_slices(10, 6), "");
+    EXPECT_EQ(counted_step_count_, 4 * 3 * 10);
+  }
+}
+
 TEST_F(RestartEvidenceTest, RefusesExactlyTheRandomRunsWithAWrongMean) {
   std::mt19937 generator(1);
   const auto draw = [&](int min, int max) {
@@ -201,9 +227,14 @@ TEST_F(RestartEvidenceTest, RefusesExactlyTheRandomRunsWithAWrongMean) {
     }
     form_ = static_cast<OutputForm>(draw(0, 2));
     saves_sums_ = draw(0, 3) == 0;
+    options_.compares_every_restart = false;
     const std::string refusal = run_slices(step_count, slice_count);
     if (refusal.find("matches no file") != std::string::npos) continue;
     EXPECT_EQ(!refusal.empty(), has_wrong_mean()) << "index=" << index << ": " << refusal;
+    options_.compares_every_restart = true;
+    if (index % 4 == 0) {
+      EXPECT_EQ(run_slices(step_count, slice_count).empty(), refusal.empty()) << "index=" << index;
+    }
     refusal_count += refusal.empty() ? 0 : 1;
   }
   EXPECT_GT(refusal_count, 50);

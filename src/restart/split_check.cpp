@@ -1,51 +1,50 @@
 #include "restart/split_check.h"
 
 #include <algorithm>
-#include <deque>
 #include <functional>
 #include <numeric>
 #include <set>
-#include <thread>
 
 #include "restart/carried_files.h"
+#include "restart/inherited_files.h"
+#include "restart/launch_chain.h"
 #include "restart/restart_evidence.h"
 
 namespace parareal::restart {
 namespace {
 
-// 24 hours ahead of UTC, so that a stamp of the local date differs too.
-constexpr const char* kOtherTimeZone = "AAA-24";
-
-using Request = pb::InspectionRequest;
-
-// Launches of which each starts from its predecessor's state.
-struct LaunchChain {
-  void append_launch(int64_t end_step, const LaunchFiles& files) {
-    steps.push_back(end_step);
-    launches.push_back(files);
-    outputs.insert(outputs.end(), files.outputs.begin(), files.outputs.end());
+// A task has only its own start state, so it compares the restart at the end of its slice, which
+// has written `files`. That slice is right whatever the outcome, so only the next one acts on it.
+// `is_exact` says that the caller has compared that restart.
+Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice_index,
+                                  const LaunchFiles& files, bool is_exact,
+                                  RestartEvidence& evidence) {
+  constexpr int kMaxAttemptCount = 2;
+  const auto steps = std::span(context.options.boundary_steps).subspan(slice_index);
+  evidence.next_restart.Clear();
+  evidence.has_carried_files |= has_carried_files(files.state);
+  if (steps.size() < 3 || !(context.options.compares_every_restart || evidence.has_carried_files))
+    return {};
+  evidence.next_restart.set_step(steps[1]);
+  evidence.next_restart.set_is_exact(is_exact);
+  if (is_exact) return {};
+  // A fault of this node may fail a launch, and must not change the task's work.
+  const int64_t step_count = context.launched_step_count + 2 * steps[2] - steps[1] - steps[0];
+  for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    LaunchChain slices{.steps = {steps[0]}, .time_zone = "", .is_probe = true};
+    slices.append_launch(steps[1], files);
+    const Result<void> outcome = slices.extend(context, steps[2]);
+    const Result<std::string> refusal =
+        outcome ? compare_with_one_launch(context, slices) : outcome.error();
+    if (!refusal && is_model_error(refusal.error())) continue;
+    RETURN_IF_ERROR(refusal);
+    evidence.next_restart.set_is_exact(refusal->empty());
+    evidence.next_restart.set_refusal(*refusal);
+    break;
   }
-
-  std::string describe_steps() const {
-    return fmt::format("steps {} to {}", steps.front(), steps.back());
-  }
-  std::string describe_restarts() const {
-    if (launches.size() == 2) return fmt::format("a restart at step {}", steps[1]);
-    if (launches.size() == 3) return fmt::format("restarts at steps {} and {}", steps[1], steps[2]);
-    return fmt::format("{} restarts from step {} on", launches.size() - 1, steps[1]);
-  }
-
-  const LaunchFiles* get_previous_launch(size_t index) const {
-    return index == 0 ? start : &launches[index - 1];
-  }
-
-  std::vector<int64_t> steps;  // Its start, and the end of each launch.
-  std::string time_zone;
-  const LaunchFiles* start = nullptr;  // As LaunchRequest::previous, for the first launch.
-  std::deque<LaunchFiles> launches{};
-  std::vector<LaunchFile> outputs{};
-  bool is_probe = false;  // As StateOverrides::is_probe.
-};
+  context.launched_step_count = step_count;
+  return {};
+}
 
 // A model that restarts exactly at the multiples of some period does so at all boundaries if the
 // period divides their greatest common divisor. It divides a step count if it divides two steps
@@ -61,13 +60,15 @@ class SplitChecker {
 
   Result<SplitCheckResult> check_launches() {
     LaunchChain slices{{boundaries_[0]}, ""};
-    RETURN_IF_ERROR(extend_chain(slices, boundaries_[1]));
-    RETURN_IF_ERROR(check_inherited_files(context_, slices.launches.front()));
+    RETURN_IF_ERROR(slices.extend(context_, boundaries_[1]));
+    RETURN_IF_ERROR(
+        context_.run_added_check([&] { return check_inherited_files(context_, slices); }));
     if (const std::optional<int64_t> spacing = choose_restart_spacing();
         spacing && find_unmatched_pattern(slices) == nullptr) {
       const Result<LaunchChain> parts = split_first_slice(*spacing);
       RETURN_IF_ERROR(parts);
-      const Result<std::string> refusal = find_difference(*parts, slices.launches.front());
+      const Result<std::string> refusal =
+          find_difference(context_, *parts, slices.launches.front());
       RETURN_IF_ERROR(refusal);
       if (refusal->empty()) RETURN_IF_ERROR(check_start_step(*parts, slices.launches.front()));
       // The run's own boundaries may be better aligned than step_multiple requires.
@@ -75,14 +76,14 @@ class SplitChecker {
     }
     RETURN_IF_ERROR(add_later_slices(slices));
     if (slices.launches.size() == 1) {
-      RETURN_IF_ERROR(check_repeated_launch(slices, 0));
+      RETURN_IF_ERROR(check_repeated_launch(context_, slices, 0));
       RETURN_IF_ERROR(check_start_step(slices, slices.launches.front()));
       return make_result(slices, slices, "");
     }
-    wait_for_new_stamps();
+    context_.wait_for_new_stamps();
     LaunchChain whole{{boundaries_[0]}, kOtherTimeZone};
-    RETURN_IF_ERROR(extend_chain(whole, slices.steps.back()));
-    const Result<std::string> refusal = find_difference(slices, whole.launches.front());
+    RETURN_IF_ERROR(whole.extend(context_, slices.steps.back()));
+    const Result<std::string> refusal = find_difference(context_, slices, whole.launches.front());
     RETURN_IF_ERROR(refusal);
     if (refusal->empty()) RETURN_IF_ERROR(check_start_step(slices, whole.launches.front()));
     return make_result(slices, slices, *refusal);
@@ -103,11 +104,11 @@ class SplitChecker {
     }
     LaunchChain slices{{boundaries_[slice_index - 1]}, "", start ? &*start : nullptr};
     LaunchChain whole{slices.steps, kOtherTimeZone, slices.start};
-    RETURN_IF_ERROR(extend_chain(slices, boundaries_[slice_index]));
+    RETURN_IF_ERROR(slices.extend(context_, boundaries_[slice_index]));
     slices.append_launch(end_step, files);
-    wait_for_new_stamps();
-    RETURN_IF_ERROR(extend_chain(whole, end_step));
-    return find_difference(slices, whole.launches.front());
+    context_.wait_for_new_stamps();
+    RETURN_IF_ERROR(whole.extend(context_, end_step));
+    return find_difference(context_, slices, whole.launches.front());
   }
 
  private:
@@ -122,6 +123,9 @@ class SplitChecker {
                               split.launches[index].outputs);
     }
     RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
+    const bool covers_two_slices = split.steps.back() > boundaries_[1];
+    RETURN_IF_ERROR(
+        compare_next_restart(context_, 0, slices.launches.front(), covers_two_slices, evidence));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
     return SplitCheckResult{
@@ -130,27 +134,7 @@ class SplitChecker {
             ? fmt::format("two launches of {} are equal", split.describe_steps())
             : fmt::format("{} give the same state and outputs with {} as in one launch",
                           split.describe_steps(), split.describe_restarts()),
-        {*kinds, *bytes},
-        added_step_count_};
-  }
-
-  // Counts the launches of `check` in SplitCheckResult::added_step_count.
-  Result<void> run_added_check(const std::function<Result<void>()>& check) {
-    const int64_t other_step_count = context_.launched_step_count - added_step_count_;
-    Result<void> outcome = check();
-    added_step_count_ = context_.launched_step_count - other_step_count;
-    return outcome;
-  }
-
-  void wait_for_new_stamps() const { std::this_thread::sleep_for(options_.stamp_resolution); }
-
-  Result<void> extend_chain(LaunchChain& chain, int64_t end_step) {
-    const Result<LaunchFiles> files = context_.run_launch(
-        chain.steps.back(), end_step, chain.get_previous_launch(chain.launches.size()),
-        chain.time_zone, {.is_probe = chain.is_probe});
-    RETURN_IF_ERROR(files);
-    chain.append_launch(end_step, *files);
-    return {};
+        {*kinds, *bytes}};
   }
 
   const std::string* find_unmatched_pattern(const LaunchChain& chain) const {
@@ -178,11 +162,11 @@ class SplitChecker {
 
   // Both restarts are in the slice's first half, so any period up to its length ends after them.
   Result<LaunchChain> split_first_slice(int64_t spacing) {
-    wait_for_new_stamps();
+    context_.wait_for_new_stamps();
     const int64_t middle_step = std::midpoint(boundaries_[0], boundaries_[1]) / spacing * spacing;
     LaunchChain parts{{boundaries_[0]}, kOtherTimeZone};
     for (const int64_t end_step : {middle_step - spacing, middle_step, boundaries_[1]}) {
-      if (end_step > boundaries_[0]) RETURN_IF_ERROR(extend_chain(parts, end_step));
+      if (end_step > boundaries_[0]) RETURN_IF_ERROR(parts.extend(context_, end_step));
     }
     return parts;
   }
@@ -207,7 +191,7 @@ class SplitChecker {
     const int64_t start_step = boundaries_[0];
     if (start_step == 0 || options_.begins_chain) return {};
     const auto check_date = [&](const LaunchChain& chain) {
-      return run_added_check([&] { return check_start_date(chain, whole); });
+      return context_.run_added_check([&] { return check_start_date(chain, whole); });
     };
     if (writes_outputs_after_two_restarts(split, whole)) return check_date(split);
     const int64_t end_step = split.steps.back();
@@ -215,8 +199,8 @@ class SplitChecker {
     if (start_step + 2 * spacing < end_step) {
       LaunchChain parts{{start_step}, ""};
       for (const int64_t step : {start_step + spacing, start_step + 2 * spacing, end_step})
-        RETURN_IF_ERROR(extend_chain(parts, step));
-      const Result<std::string> refusal = find_difference(parts, whole);
+        RETURN_IF_ERROR(parts.extend(context_, step));
+      const Result<std::string> refusal = find_difference(context_, parts, whole);
       RETURN_IF_ERROR(refusal);
       if (!refusal->empty()) return Error{ErrorCode::kInvalidArgument, *refusal};
       if (writes_outputs_after_two_restarts(parts, whole)) return check_date(parts);
@@ -243,11 +227,11 @@ class SplitChecker {
     if (steps.rbegin()[1] >= steps.back()) return RestartOutcome::kUnknown;
     LaunchChain parts{.steps = {boundaries_[0]}, .time_zone = "", .is_probe = true};
     for (const int64_t end_step : steps) {
-      const Result<void> outcome = extend_chain(parts, end_step);
+      const Result<void> outcome = parts.extend(context_, end_step);
       if (!outcome && is_model_error(outcome.error())) return RestartOutcome::kUnknown;
       RETURN_IF_ERROR(outcome);
     }
-    const Result<std::string> refusal = find_difference(parts, whole);
+    const Result<std::string> refusal = find_difference(context_, parts, whole);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) return RestartOutcome::kInexact;
     const bool has_later_outputs = steps.size() > 2
@@ -349,9 +333,9 @@ class SplitChecker {
       const size_t count = slices.launches.size();
       if (count >= required_launch_count && find_unmatched_pattern(slices) == nullptr) break;
       // A long chain repeats only launches that were the first to write a series, and its last one.
-      if (count > kMaxShortChainLength && !writes_new_series(slices, count - 1))
+      if (count > kMaxShortChainLength && !slices.writes_new_series(count - 1))
         remove_files(slices.launches[count - 2].state);
-      RETURN_IF_ERROR(extend_chain(slices, end_step));
+      RETURN_IF_ERROR(slices.extend(context_, end_step));
     }
     const std::string* pattern = find_unmatched_pattern(slices);
     if (pattern == nullptr) return {};
@@ -360,124 +344,37 @@ class SplitChecker {
                       *pattern, slices.describe_steps());
   }
 
-  // The shortest restarted launch that has written each kind of output, or else the last one.
-  static size_t choose_repeated_launch(const LaunchChain& chain) {
-    const size_t last_index = chain.launches.size() - 1;
-    if (chain.launches.size() != kMaxShortChainLength ||
-        chain.steps[2] - chain.steps[1] >= chain.steps[3] - chain.steps[2]) {
-      return last_index;
-    }
-    const Result<OutputKinds> kinds = list_output_kinds(chain.launches[1].outputs);
-    const Result<OutputKinds> last_kinds = list_output_kinds(chain.launches.back().outputs);
-    return kinds && last_kinds && std::ranges::includes(*kinds, *last_kinds) ? 1 : last_index;
-  }
-
-  Result<void> check_repeated_launch(const LaunchChain& chain, size_t index) {
-    wait_for_new_stamps();
-    const Result<LaunchFiles> files = context_.run_launch(
-        chain.steps[index], chain.steps[index + 1], chain.get_previous_launch(index),
-        chain.time_zone.empty() ? kOtherTimeZone : "");
-    RETURN_IF_ERROR(files);
-    for (const auto member : {&LaunchFiles::state, &LaunchFiles::outputs}) {
-      const Result<std::string> difference = context_.inspector.compare_files(
-          Request::OPERATION_COMPARE_EXACTLY, context_.scratch_directory, (*files).*member,
-          chain.launches[index].*member);
-      RETURN_IF_ERROR(difference);
-      if (difference->empty()) continue;
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "two equal launches of steps {} to {} wrote different files: {}. Add a NetCDF attribute "
-          "with a wall-clock stamp to model.volatile_attributes, and move an output with dates or "
-          "timings to model.logs. Otherwise make the model repeatable: fix its random seeds and "
-          "the order of its sums",
-          chain.steps[index], chain.steps[index + 1], *difference);
-    }
-    return {};
-  }
-
-  static std::set<uint64_t> list_series(std::span<const LaunchFile> outputs) {
-    std::set<uint64_t> keys;
-    for (const LaunchFile& file : outputs) keys.insert(compute_series_key(file));
-    return keys;
-  }
-
-  static bool writes_new_series(const LaunchChain& chain, size_t index) {
-    std::set<uint64_t> keys = list_series(chain.launches[index].outputs);
-    for (size_t earlier_index = 0; earlier_index < index && !keys.empty(); ++earlier_index) {
-      for (const uint64_t key : list_series(chain.launches[earlier_index].outputs)) keys.erase(key);
-    }
-    return !keys.empty();
-  }
-
-  // Each series must come out equal twice: in a repeated launch, or in `whole`.
-  Result<void> check_repeatability(const LaunchChain& split, const LaunchFiles& whole) {
-    const size_t chosen_index = choose_repeated_launch(split);
-    RETURN_IF_ERROR(check_repeated_launch(split, chosen_index));
-    std::set<uint64_t> covered_keys = list_series(split.launches[chosen_index].outputs);
-    for (size_t index = 0; index < split.launches.size(); ++index) {
-      std::vector<LaunchFile> files, reference_files;
-      std::set<std::string> names;
-      for (const LaunchFile& file : split.launches[index].outputs) {
-        if (covered_keys.contains(compute_series_key(file))) continue;
-        files.push_back(file);
-        names.insert(file.name);
-      }
-      std::ranges::copy_if(whole.outputs, std::back_inserter(reference_files),
-                           [&](const LaunchFile& file) { return names.contains(file.name); });
-      const Result<bool> is_repeated = context_.is_identical(files, reference_files);
-      RETURN_IF_ERROR(is_repeated);
-      if (!*is_repeated)
-        RETURN_IF_ERROR(run_added_check([&] { return check_repeated_launch(split, index); }));
-      covered_keys.merge(list_series(files));
-    }
-    return {};
-  }
-
-  // Returns the refusal of a difference between `split` and `whole`, or an empty string. Fails if
-  // the model is not repeatable, which would explain any difference.
-  Result<std::string> find_difference(const LaunchChain& split, const LaunchFiles& whole) {
-    const std::vector<LaunchFile>& state = split.launches.back().state;
-    Result<bool> is_equal = context_.is_identical(whole.state, state);
-    if (is_equal && *is_equal) is_equal = context_.is_identical(whole.outputs, split.outputs);
-    RETURN_IF_ERROR(is_equal);
-    if (*is_equal) return std::string();
-    RETURN_IF_ERROR(check_repeatability(split, whole));
-    const auto describe_refusal = [&](const char* subject, const std::string& difference,
-                                      const char* remedy) {
-      return fmt::format(
-          "restarting changes the model's {}: {} with {} differ from one launch: {}. Set "
-          "step_multiple, now {}, {}. Add a NetCDF variable or attribute that only describes the "
-          "launch to model.launch_dependent_variables{}",
-          subject, split.describe_steps(), split.describe_restarts(), difference,
-          options_.step_multiple, remedy,
-          has_carried_files(state) ? fmt::format(". {}", kCarriedFileRemedy) : "");
-    };
-    Result<std::string> difference =
-        context_.compare_files(Request::OPERATION_COMPARE_STATES, state, whole.state);
-    RETURN_IF_ERROR(difference);
-    if (!difference->empty()) {
-      return describe_refusal("state", *difference,
-                              "to a step count at whose multiples the model restarts exactly; "
-                              "enable its exact restarts; and list all its restart files in "
-                              "model.state");
-    }
-    difference =
-        context_.compare_files(Request::OPERATION_COMPARE_OUTPUTS, split.outputs, whole.outputs);
-    if (!difference || difference->empty()) return difference;
-    return describe_refusal("outputs", *difference,
-                            "to a multiple of the steps in each averaging period, or move a file "
-                            "that is no result to model.logs");
-  }
-
-  static constexpr size_t kMaxShortChainLength = 3;
   static constexpr int64_t kMaxPartCount = 73;  // The pentads of a year.
 
   const SplitCheckContext& context_;
   const SplitCheckOptions& options_;
   const std::vector<int64_t>& boundaries_;
   const int64_t divisor_;  // Of the steps at which the slices start with a restart.
-  int64_t added_step_count_ = 0;
 };
+
+// `restart` is the outcome of the preceding slice's compare_next_restart. If a launch has failed
+// there, or `slice` ends early, this compares it, which does not count as work.
+Result<void> check_compared_restart(const SplitCheckContext& context, int slice_index,
+                                    const LaunchChain& slice,
+                                    const pb::RestartEvidence::NextRestart& restart) {
+  if (restart.is_exact()) return {};
+  const bool is_whole = slice.steps.back() == context.options.boundary_steps[slice_index + 1];
+  const int64_t step_count = context.launched_step_count;
+  const Result<std::string> refusal =
+      is_whole && !restart.refusal().empty()
+          ? restart.refusal()
+          : SplitChecker(context).compare_with_predecessor(slice_index, slice.steps.back(),
+                                                           slice.launches.front());
+  context.launched_step_count = step_count;
+  if (!refusal && is_model_error(refusal.error())) {
+    return make_error(refusal.error().code,
+                      "the check of the restart at step {}, which needs two slices in one launch "
+                      "(see model.check_every_restart), has failed: {}",
+                      restart.step(), refusal.error().message);
+  }
+  RETURN_IF_ERROR(refusal);
+  return refusal->empty() ? Result<void>() : Error{ErrorCode::kInvalidArgument, *refusal};
+}
 
 }  // namespace
 
@@ -494,14 +391,15 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   RestartEvidence evidence(context.options.calendar);
   RETURN_IF_ERROR(evidence.load(scope.evidence));
   const int64_t start_step = context.options.boundary_steps[slice_index];
-  Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
+  const Result<std::string> gap = evidence.add_slice(start_step, end_step, files.outputs);
   RETURN_IF_ERROR(gap);
-  pb::CarriedFileEvidence& carried_files = evidence.get_carried_file_evidence();
-  const Result<bool> is_dependent =
-      find_required_files(context, start_step, end_step, files, carried_files);
-  RETURN_IF_ERROR(is_dependent);
-  if (*is_dependent) *gap = "it depends on a restart file that the preceding slice has not written";
-  if (!gap->empty()) {
+  LaunchChain slice{{start_step}, ""};
+  slice.append_launch(end_step, files);
+  if (evidence.next_restart.step() == start_step) {
+    RETURN_IF_ERROR(check_compared_restart(context, slice_index, slice, evidence.next_restart));
+    // That comparison has not tested whether new outputs are repeatable.
+    if (!gap->empty()) RETURN_IF_ERROR(check_repeated_launch(context, slice, 0));
+  } else if (!gap->empty()) {
     const Result<std::string> refusal =
         SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);
     RETURN_IF_ERROR(refusal);
@@ -509,8 +407,11 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
       return make_error(ErrorCode::kInvalidArgument, "{}. This slice was checked because {}",
                         *refusal, *gap);
     }
-    evidence.add_comparison({&start_step, 1}, files.outputs);
   }
+  if (!gap->empty()) evidence.add_comparison({&start_step, 1}, files.outputs);
+  if (end_step == context.options.boundary_steps[slice_index + 1])
+    RETURN_IF_ERROR(
+        compare_next_restart(context, slice_index, files, /*is_exact=*/false, evidence));
   return evidence.serialize();
 }
 

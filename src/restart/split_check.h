@@ -22,7 +22,6 @@ struct SplitCheckResult {
   LaunchFiles first_slice;  // The caller need not launch it again.
   std::string summary;      // Which launches were compared.
   CheckedScope scope;
-  int64_t added_step_count;  // Of the launches that the check of release 0.5.0 did not have.
 };
 
 // Checks the run's first slice. A difference is kInvalidArgument, with the remedy. An error of
@@ -30,8 +29,8 @@ struct SplitCheckResult {
 Result<SplitCheckResult> check_split(const SplitCheckContext& context);
 
 // Likewise for a later slice, or its steps up to `end_step`, which has written `files` under the
-// scratch directory. If `scope` does not cover them, repeats the slice and its predecessor as one
-// launch. Returns the new evidence.
+// scratch directory. Unless `scope` covers its start, repeats the slice and its predecessor as one
+// launch. Returns the new evidence, which may cover the next slice's start.
 Result<std::string> check_later_slice(const SplitCheckContext& context, int slice_index,
                                       int64_t end_step, const LaunchFiles& files,
                                       const CheckedScope& scope);

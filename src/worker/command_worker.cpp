@@ -48,8 +48,11 @@ Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
   };
   const Result<CallCost> cost = fit_call_cost(time_launch, slice.step_count);
   RETURN_IF_ERROR(cost);
-  response.set_fine_step_s(cost->step_s + cost->startup_s / static_cast<double>(slice.step_count));
-  response.set_launch_s(cost->startup_s);
+  // A slice's time includes the launches that check the next restart.
+  const double ratio = std::max(problem.scheme().predicted_work_ratio(), 1.0);
+  response.set_fine_step_s(
+      ratio * (cost->step_s + cost->startup_s / static_cast<double>(slice.step_count)));
+  response.set_launch_s(ratio * cost->startup_s);
   response.set_coarse_work_s(response.fine_step_s());
   return {};
 }

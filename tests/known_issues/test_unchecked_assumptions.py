@@ -7,17 +7,17 @@ from support.scenarios import assert_promise, known_issue
 
 
 @known_issue("wrong-46")
-def test_late_dependence_on_restarts_is_refused(client, tmp_path):
-    """A launch that starts at step 16 adds 1, which changes no name, size or layout."""
-    statement = "if [ $step = 16 ]; then sum=$((sum + 1)); fi\nwhile"
-    script = COUNTER_SCRIPT.replace("while", statement)
+def test_unsaved_value_that_is_unused_for_a_whole_slice_is_refused(client, tmp_path):
+    """The model sets a value in step 11, omits it from its restart file, and adds it in step 16."""
+    statements = "  [ $step != 11 ] || hidden=1; [ $step != 16 ] || sum=$((sum + hidden))\n  echo"
+    script = COUNTER_SCRIPT.replace("  echo", statements).replace("sum=0", "sum=0; hidden=0")
     job_path = write_counter_job(tmp_path / "job.toml", script=script, steps=20, slices=10)
     process = client.run("serial", job_path, "--output", tmp_path / "result", exit_code=None)
     if process.returncode != 0:
         assert "restarting changes" in process.stderr
         return
     (content,) = read_files(tmp_path / "result", "*/outputs/sum_20.txt").values()
-    assert_promise(int(content) == 60, content)
+    assert_promise(int(content) == 61, content)
 
 
 @known_issue("wrong-27")

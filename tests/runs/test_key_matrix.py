@@ -53,6 +53,7 @@ COMMAND_ROWS = {
     "start_date": Row("2000-02-30 00:00:00", is_hashed=True),
     "calendar": Row("360_day", is_hashed=True),
     "launch_dependent_variables": Row(["launch_count"], is_hashed=True),
+    "check_every_restart": Row(False, is_hashed=True),
     "volatile_attributes": Row(["host"], is_hashed=True),
 }
 # Every case has these keys, or a test of its own.
