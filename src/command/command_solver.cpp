@@ -80,19 +80,6 @@ int count_overlapped_slices(std::span<const int64_t> boundary_steps,
                           }));
 }
 
-// Whether a launch of `problem` can leave a restart file of its start state unwritten.
-bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> boundary_steps) {
-  std::optional<StateNames> previous_names;
-  for (const int64_t step : boundary_steps) {
-    const Result<StateNames> names = StateNames::create(
-        problem.model().command(), TemplateVariables::create_for_state(problem, step));
-    if (!names) continue;
-    if (previous_names && previous_names->shares_wildcard_rule(*names)) return true;
-    previous_names = *names;
-  }
-  return false;
-}
-
 Result<BlobFile> copy_blob_file(const BlobFile& source, const fs::path& path) {
   const Result<std::unique_ptr<BlobFileBuilder>> builder = BlobFileBuilder::create(path);
   RETURN_IF_ERROR(builder);

@@ -8,15 +8,9 @@
 #include "command/work_directory.h"
 #include "host/command_process.h"
 #include "restart/launch_file.h"
+#include "scheme/problem/command_versions.h"
 
 namespace parareal {
-
-// The model versions of a problem. The states of the first, which release 0.5.0 has stored, lack
-// the files whose content their launch has not produced, and so do its outputs. The first two have
-// NetCDF-4 files that the host's libraries have written.
-inline constexpr const char* kFirstCommandModelVersion = "command";
-inline constexpr const char* kSecondCommandModelVersion = "command-2";
-inline constexpr const char* kCommandModelVersion = "command-3";
 
 // Whether each slice's task compares the next restart with one launch. The certificates of earlier
 // versions count no such work.

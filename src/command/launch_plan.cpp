@@ -170,4 +170,16 @@ bool StateNames::shares_wildcard_rule(const StateNames& next) const {
   return false;
 }
 
+bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> boundary_steps) {
+  std::optional<StateNames> previous_names;
+  for (const int64_t step : boundary_steps) {
+    const Result<StateNames> names = StateNames::create(
+        problem.model().command(), TemplateVariables::create_for_state(problem, step));
+    if (!names) continue;
+    if (previous_names && previous_names->shares_wildcard_rule(*names)) return true;
+    previous_names = *names;
+  }
+  return false;
+}
+
 }  // namespace parareal

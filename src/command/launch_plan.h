@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -55,5 +56,9 @@ class StateNames {
   std::vector<std::string> write_patterns_;
   std::vector<std::string> read_patterns_;  // Empty for a rule that keeps the names.
 };
+
+// Whether a launch between two of these steps can leave a restart file of its start state
+// unwritten.
+bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> boundary_steps);
 
 }  // namespace parareal

@@ -1,5 +1,7 @@
 #include "restart/check_context.h"
 
+#include <sys/stat.h>
+
 #include <thread>
 
 #include "common/file.h"
@@ -12,7 +14,7 @@ Result<LaunchFiles> SplitCheckContext::run_launch(int64_t start_step, int64_t en
                                                   const StateOverrides& overrides) const {
   const std::filesystem::path directory =
       scratch_directory / fmt::format("launch_{}", launch_count++);
-  RETURN_IF_ERROR(create_directories_durably(directory));
+  if (mkdir(directory.c_str(), 0755) != 0) return make_errno_error("create", directory);
   launched_step_count += end_step - start_step;
   return launch({start_step, end_step, previous, directory, time_zone, overrides});
 }

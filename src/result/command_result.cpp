@@ -5,6 +5,7 @@
 #include "job/inherited_keys.h"
 #include "job/job_json.h"
 #include "scheme/certificate/disproof.h"
+#include "scheme/problem/command_versions.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -13,6 +14,12 @@ using nlohmann::json;
 
 std::string format_slice_directory_name(int slice_index) {
   return fmt::format("slice_{:05}", slice_index);
+}
+
+Digest compute_description_digest(json description) {
+  description.erase(kDescriptionDigestKey);
+  description.erase("bounds_disproved_by");
+  return compute_digest(format_description_file(description));
 }
 
 json format_slice_description(const pb::Job& job, int64_t end_step_index,
@@ -27,6 +34,12 @@ json format_slice_description(const pb::Job& job, int64_t end_step_index,
                    {"job", keys}};
   if (certificate.has_diagnostics())
     description["outputs_sha256"] = format_hex(certificate.diagnostics().digest());
+  // The delivered descriptions of earlier versions keep their bytes.
+  if (const std::string& version = job.problem().model().version();
+      version != kFirstCommandModelVersion && version != kSecondCommandModelVersion) {
+    description["model_version"] = version;
+    description[kDescriptionDigestKey] = format_hex(compute_description_digest(description));
+  }
   return description;
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "common/digest.h"
 #include "protocol/job.pb.h"
 
 namespace parareal {
@@ -18,6 +19,11 @@ inline constexpr const char* kSliceDescriptionName = "slice.json";
 inline constexpr const char* kRunDescriptionName = "run.json";
 
 std::string format_slice_directory_name(int slice_index);
+
+inline constexpr const char* kDescriptionDigestKey = "metadata_sha256";
+
+// Of a slice's description, without that digest and the failure that a later fetch may add.
+Digest compute_description_digest(nlohmann::json description);
 
 // Has what a continuation needs, and depends only on the problem and on `certificate`, whose
 // output is the state at `end_step_index`.

@@ -139,6 +139,7 @@ def test_late_comparison_does_not_exceed_the_solve_timeout(start_cluster, build_
   write_record("restart.nc", end_step, 0);"""
     state = [{"write": "restart.nc", "read": "start.nc"}]
     model = build_model(body, state=state, outputs=["snapshot_*.txt", "annual_*.txt"])
+    model["check_every_restart"] = False
     job = {"steps": 160, "slices": 16, "solve_timeout_s": 4, "model": model}
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
     run_id = cluster.submit(write_command_job(tmp_path / "job.toml", job))

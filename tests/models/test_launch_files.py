@@ -160,7 +160,9 @@ def test_later_comparison_of_a_continuation_starts_from_its_state(
     script += (
         "echo $sum > sum_$s; [ $s != 9 ] || echo more >> sum_$s; done; echo $sum > restart.txt"
     )
-    job_path = write_job(tmp_path, script, {"restart.txt": "0\n"}, 2, 1, outputs=["sum_*"])
+    job_path = write_job(
+        tmp_path, script, {"restart.txt": "0\n"}, 2, 1, outputs=["sum_*"], check_every_restart=False
+    )
     job = {"steps": 7, "slices": 7, "continue_from": cluster.complete_run(job_path)}
     run_id = cluster.complete_run(write_command_job(tmp_path / "next.toml", job))
     assert cluster.read_json("status", run_id)["work_ratio"] >= (7 + 8) / 7

@@ -18,7 +18,8 @@ def test_lost_slice_is_recomputed_by_one_launch(
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=UNISOLATED_ENVIRONMENT)
     log_path = tmp_path / "launches"
     script = f"echo $2 > restart_$2; echo $1-$2 >> {log_path}"
-    run_id = cluster.complete_run(write_job(tmp_path, script, {}, 12, 6, state=["restart_*"]))
+    keys = {"state": ["restart_{{end_step}}"], "check_every_restart": False}
+    run_id = cluster.complete_run(write_job(tmp_path, script, {}, 12, 6, **keys))
     digests = [cluster.list_slices(run_id)[index]["sha256"] for index in (0, 4)]
     cluster.stop_nodes()
     log_path.write_text("")

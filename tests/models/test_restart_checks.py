@@ -46,8 +46,9 @@ def test_stamps_change_no_digest(
     assert len(read_files(tmp_path / "result", "*/outputs/*")) == 6
     with netCDF4.Dataset(tmp_path / "result/slice_00002/state/restart.nc") as dataset:
         assert dataset.ncattrs() == ["title"]
-    # Besides its three slices, the run solves slice 0 again, with a restart.
-    assert cluster.read_json("status", run_id)["work_ratio"] == pytest.approx(4 / 3)
+    # Besides its three slices, the run solves slice 0 again, with a restart. Each of its two
+    # restarts takes three more slices.
+    assert cluster.read_json("status", run_id)["work_ratio"] == pytest.approx(10 / 3)
 
 
 def test_boundary_inside_an_averaging_period_is_refused(
@@ -212,7 +213,8 @@ def test_later_slices_are_launched_once(
     wait_until(lambda: len(cluster.send_request(0, "GET", "/v1/cluster").body["nodes"]) == 3)
     script = COUNTER_SCRIPT + "echo launch to step {{end_step}}.\n"
     cost = {"step_cost_us": 100_000, "mode": "sleep"}
-    job_path = write_counter_job(tmp_path / "job.toml", {}, script, cost=cost, slots_per_solve=2)
+    model = {"check_every_restart": False}
+    job_path = write_counter_job(tmp_path / "job.toml", model, script, cost=cost, slots_per_solve=2)
     run_id = cluster.complete_run(job_path)
     wait_until(lambda: "launch to step 8." in cluster.run("logs", run_id).stdout)
     assert cluster.run("logs", run_id).stdout.count("launch to step 6.") == 1

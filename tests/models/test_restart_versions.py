@@ -87,7 +87,7 @@ def test_solve_timeout_applies_to_each_launch(cluster: Cluster, tmp_path: Path) 
     """The check runs 11 launches in the task of the slice from step 8."""
     script = "sleep 0.6; echo $2 > restart.txt\n"
     script += "for s in 1 9; do [ $1 -lt $s -a $s -le $2 ] && echo $s > mean_$s; done; :"
-    job_path = write_job(tmp_path, script, {}, 9, 9, outputs=["mean_*"])
+    job_path = write_job(tmp_path, script, {}, 9, 9, outputs=["mean_*"], check_every_restart=False)
     job_path.write_text(f"solve_timeout_s = 6\n{job_path.read_text()}")
     assert cluster.read_json("wait", cluster.submit(job_path))["state"] == "complete"
 

@@ -163,14 +163,16 @@ done; echo $total > restart_$2"""
     ("script", "pattern", "repeated_slice_count"),
     [
         ("echo $2 > restart_$2", "restart_{{end_step}}", 0),
-        ("echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid", "restart_*", 3),
-        ("echo $2 > restart_$2", "restart_*", 4),
+        ("echo $2 > restart_total; [ $1 != 0 ] || echo 1 > restart_grid", "restart_*", 12),
+        ("echo $2 > restart_$2", "restart_*", 12),
     ],
 )
-def test_slice_is_repeated_only_if_its_carried_files_have_new_names(
+def test_sampled_run_compares_every_restart_only_with_carried_files(
     script: str, pattern: str, repeated_slice_count: int, tmp_path: Path
 ) -> None:
-    run_chain(write_job(tmp_path, script, {}, 12, 6, state=[pattern]), [])
+    run_chain(
+        write_job(tmp_path, script, {}, 12, 6, state=[pattern], check_every_restart=False), []
+    )
     certificates = json.loads((tmp_path / "run_0/run.json").read_text())["slices"]
     assert sum(entry["work"] for entry in certificates[1:]) == 2 * (5 + repeated_slice_count)
 

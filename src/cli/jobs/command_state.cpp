@@ -1,8 +1,10 @@
 #include "cli/jobs/command_state.h"
 
 #include <algorithm>
+#include <array>
 
 #include "command/archive.h"
+#include "command/launch.h"
 #include "common/limits.h"
 #include "host/scratch_directory.h"
 #include "job/job_json.h"
@@ -54,8 +56,24 @@ Result<Continuation> read_slice_directory(const ContinuationSource& source) {
                          state_description)) {
     reader.refuse_value("state_description", "the value that parareal has written");
   }
+  const bool lists_carried_files =
+      fs::exists(source.path / kStateDirectoryName / restart::kCarriedFileListName);
+  const std::string version =
+      reader.get_text("model_version", kMaxDescriptionSizeBytes,
+                      lists_carried_files ? kSecondCommandModelVersion : kFirstCommandModelVersion);
   reader.get_object("job");  // Checks its type.
   RETURN_IF_ERROR(reader.get_result());
+  if (description->contains("model_version") || description->contains(kDescriptionDigestKey)) {
+    const Digest expected_digest = reader.get_digest(kDescriptionDigestKey);
+    RETURN_IF_ERROR(reader.get_result());
+    if (compute_description_digest(*description) != expected_digest && !source.starts_new_chain) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{} does not match its {}, so it is edited or damaged. To start from it as it "
+          "is, set new_chain = true in continue_from",
+          kSliceDescriptionName, kDescriptionDigestKey);
+    }
+  }
   if (const std::string code = find_disproving_failure(source.path, *description);
       disproves_bound(code, /*error_bound=*/0) && !source.starts_new_chain) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -81,6 +99,8 @@ Result<Continuation> read_slice_directory(const ContinuationSource& source) {
   start.archive = describe_blob_file(**state);
   start.earlier_job = LoadedJob{source.path.string(), *std::move(job), {}, {}};
   start.archive_file = *state;
+  start.may_lack_files =
+      may_lack_restart_files(start.earlier_job->get_problem(), version, start.step_index);
   return start;
 }
 
@@ -127,6 +147,13 @@ Result<TemporaryBlob> load_initial_archive(const LoadedJob& job) {
     return create_temporary_blob([](const fs::path& path) { return write_archive({}, path); });
   if (job.initial_archive) return job.initial_archive;
   return download_temporary_blob(*job.part_source, *blob);
+}
+
+bool may_lack_restart_files(const pb::Problem& problem, std::string_view version,
+                            int64_t step_index) {
+  const int64_t earlier_index = step_index - std::max<int64_t>(problem.step_multiple(), 1);
+  return version == kFirstCommandModelVersion &&
+         can_carry_files(problem, std::array{std::max<int64_t>(earlier_index, 0), step_index});
 }
 
 Result<Continuation> load_slice_directory(const ContinuationSource& source) {

@@ -81,6 +81,9 @@ Result<Continuation> download_saved_state(const RemoteRun& run, const Continuati
   start.earlier_job = *earlier_job;
   if (source.starts_new_chain) start.earlier_job->bundle_run_id = run.get_id();
   revert_to_given_keys(start.earlier_job->job);
+  start.may_lack_files =
+      has_command_model(problem) &&
+      may_lack_restart_files(problem, problem.model().version(), start.step_index);
   if (needs_final_state) return start;
 
   Result<std::vector<SavedSlice>> slices = std::vector<SavedSlice>();
@@ -160,7 +163,7 @@ Result<Continuation> load_continuation(const ContinuationSource& source, Connect
   RETURN_IF_ERROR(start);
   const std::optional<LoadedJob>& earlier_job = start->earlier_job;
   if (source.allows_unverified || source.starts_new_chain || !earlier_job ||
-      !has_unverifiable_model(earlier_job->job)) {
+      !(start->may_lack_files || has_unverifiable_model(earlier_job->job))) {
     return start;
   }
   if (!request_id.empty()) {  // A repeated submission creates no run.
@@ -168,6 +171,14 @@ Result<Continuation> load_continuation(const ContinuationSource& source, Connect
         find_submitted_continuation(connection, request_id, start->predecessor_run_id);
     if (status) return start;
     if (status.error().code != ErrorCode::kNotFound) return status.error();
+  }
+  if (start->may_lack_files) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} may lack restart files that a wildcard of model.state matches, since release 0.5.0 "
+        "dropped those that a launch did not rewrite; if the model reads only the files of its "
+        "last launch, set unverified = true in continue_from = {{ run }} or {{ path }}",
+        earlier_job->source);
   }
   return make_error(ErrorCode::kConflict,
                     "{} has neither the clock nor the coordinates of model {}, since its release "

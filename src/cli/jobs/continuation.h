@@ -15,6 +15,7 @@ struct Continuation {
   // Replaces `state` for a command model. The file is null if the earlier run has the blob.
   std::optional<pb::Blob> archive;
   std::shared_ptr<const BlobFile> archive_file;
+  bool may_lack_files = false;  // As may_lack_restart_files.
   // Absent for a raw file. That of a restart file has no arrays.
   std::optional<LoadedJob> earlier_job;
   std::string predecessor_run_id;  // Empty for a file or a new chain.
