@@ -4,6 +4,8 @@
 
 **Cause.** In the repeated slice, the model rewrites a carried file with equal bytes, and `check_time_order` counts that as a difference.
 
-**Open.** No fix has been tried.
+**Fix.** Within a run, that test is deleted (wrong-603). At a run's start, it compares the content of the restart files that both launches have, whether written or carried.
 
-**Test.** The expected failure is in `tests/known_issues/test_restart_file_limits.py`.
+**Cost.** None.
+
+**Test.** `test_model_that_rebuilds_an_outdated_index_file_completes`.

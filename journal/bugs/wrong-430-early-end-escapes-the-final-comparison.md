@@ -11,3 +11,15 @@
 **Limit.** The continuation of a run that 0.5.0 has begun takes that run's state as it is. Its bytes equal those of a model that never wrote the missing file, so only `verify` of that run can tell.
 
 **Test.** `test_serial_checks_a_slice_before_the_last`, `test_continuation_gets_the_old_restart_files_of_its_predecessor`.
+
+## The continuation of a run of 0.5.0
+
+**Fix.** The client refuses it if a wildcard of `model.state` could match a dropped file, unless the job has `unverified = true`, as for other runs that stored too little. A new `slice.json` has `model_version`,
+so a path without it counts as of 0.5.0. The MITgcm and ROMS recipes of that release have no such wildcard.
+
+**Cost.** A model with a pattern such as `RESTART/*` needs that key once, even if it rewrites all files.
+
+**Still open** with that key, and over HTTP, where the nodes do not apply the client's rule. The file itself cannot be restored: its bytes are in no saved state if thinning has released that slice, and a path has only one slice.
+Only a repetition of the whole chain would give them, which is the same as submitting it again.
+
+**Test.** `test_slice_that_may_lack_a_dropped_file_needs_a_declaration`, and the expected failure in `tests/known_issues/test_unchecked_assumptions.py`.

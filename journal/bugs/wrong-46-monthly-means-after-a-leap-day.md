@@ -16,9 +16,31 @@ that slice and the next are compared. A continuation that is too short to test i
 
 The number and names of the files have a signature of their own, since sizes that vary for another reason, as after compression, had used up the two tests.
 
-**Still open.** A dependence that changes neither a name, a size nor a layout, at no declared calendar period, is not seen.
+**What that left open.** A dependence that changes neither a name, a size nor a layout, at no declared calendar period, is not seen.
 No cheap check can see it. Take a model that adds 1 in a launch that starts at step S, and a right one that adds 1 whenever it leaves step S. They write equal bytes in every launch but one that crosses S.
 So each boundary needs such a launch, from an earlier restart. A task has only its own start state, so that takes four times the work, or twice with one launch of the whole run.
 That launch was tried (wrong-321), and failed valid models (promise-352) and reported wrong slices first (wrong-423). A short continuation's start cannot be crossed at all, since no earlier state is at hand.
 
 **Test.** `RestartEvidenceTest.FindsTheRestartAfterALeapDay`, with and without `start_date`, and the random runs beside it.
+
+## Every restart
+
+**Symptom.** A model whose sea ice forms late, and is not in its restart file, completed with a wrong state: no name, size or layout changed.
+
+**Fix.** Each task launches the next slice from its own end state, then both slices as one launch, and compares them. It needs no other stored state, and no rule on names, sizes or dates.
+The outcome travels in the evidence, and fails the *next* slice, so every right slice is reported and no wrong one. If those launches fail twice, as before a blow-up or on a faulty node, the next task
+compares the restart itself, from the run's start. The task's work is a function of the job either way, since two copies of a task must report the same.
+
+**Cost.** A run takes four times the model's work: see [the measurements](../../docs/performance.md#command-models). A model that cannot launch two slices at once, or whose forcing depends on the launch's start, now fails in its second slice.
+`model.check_every_restart = false` keeps the earlier rules for those, and for users who have verified their restarts. Runs of earlier model versions keep them too, since their certificates count the work.
+
+**Rejected.**
+
+- Passing the digest of the longer launch instead of launching the next slice, for three times the work: it helps only models whose files are equal in every byte, and needs a second path for the others.
+- Crossing a restart by a few steps, for twice the work: it misses every mean that ends later.
+- Passing a restart whose longer launch fails: that is no evidence.
+
+**Still open.** A value that the restart files omit, and that has no effect for a whole slice, is in no launch of two slices. Only one launch of the whole run has it, which failed as described above.
+A continuation's start is not crossed, since its task has no earlier state.
+
+**Test.** `tests/models/test_every_restart.py`, and `RestartEvidenceTest.FindsEachInexactRestartEvenIfItsFirstComparisonFails`. The expected failure is in `tests/known_issues/test_unchecked_assumptions.py`.

@@ -13,3 +13,12 @@
 **Cost.** Such a model's slices are solved twice until one ignores those files. A mistake after that comparison has passed, or at the start of a continuation of one slice, is not seen (wrong-46). The result still equals that in one directory.
 
 **Test.** `test_slice_that_opens_an_old_restart_file_by_mistake_is_refused`.
+
+## The remaining forms
+
+**Fix.** Within a run, the rule above is deleted, and every restart is compared (wrong-603). If a continuation's first slice needs an older file of a series, the restart at its end is compared too, even past the run's end:
+a model that chooses by name repeats its mistake there. If the model cannot run that far, the slice must depend on some file of the preceding launch.
+
+**Cost.** One more slice for a continuation with a series of carried files, and three more if it needs one. A mistake at a continuation's start that the next restart does not repeat is a form of wrong-46.
+
+**Test.** `test_old_file_that_is_opened_after_a_passed_comparison_is_refused`, `test_continuation_that_requires_an_old_file_and_opens_another_is_refused`.

@@ -13,3 +13,12 @@
 **Cost.** Two more slices for such a run. A continuation whose launches each rewrite all files, and the user's own files in `model.directory`, which have one time, are not tested.
 
 **Test.** `tests/models/test_restart_file_choice.py`.
+
+## The remaining forms
+
+**Fix.** Within a run, every restart is compared instead (wrong-603). Each run that starts from several restart files of one time repeats its first slice with both orders, whether they come from a state or from `model.directory`.
+Neither a state nor a bundle has the order, so a difference is refused, and the error says which files to remove.
+
+**Cost.** Two more slices for each such run, such as every continuation of MITgcm.
+
+**Test.** `test_continuation_that_rewrites_both_files_is_refused`, `test_choice_between_two_files_of_the_model_directory_is_refused`.

@@ -76,7 +76,9 @@ json format_planned_job(const pb::Job& job) {
 
 void warn_of_short_slices(const pb::Problem& problem, const SolverSample& sample, json& warnings) {
   constexpr double kMaxLaunchShare = 0.05;
-  const double serial_s = sample.fine_step_s * static_cast<double>(problem.step_count());
+  // The sample includes the launches that check the restarts.
+  const double serial_s = sample.fine_step_s * static_cast<double>(problem.step_count()) /
+                          std::max(problem.scheme().predicted_work_ratio(), 1.0);
   const double launches_s = sample.launch_s * problem.slice_count();
   if (problem.slice_count() == 1 || launches_s <= kMaxLaunchShare * serial_s) return;
   warnings.push_back(fmt::format(

@@ -52,7 +52,7 @@ Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
   const double ratio = std::max(problem.scheme().predicted_work_ratio(), 1.0);
   response.set_fine_step_s(
       ratio * (cost->step_s + cost->startup_s / static_cast<double>(slice.step_count)));
-  response.set_launch_s(ratio * cost->startup_s);
+  response.set_launch_s(cost->startup_s);
   response.set_coarse_work_s(response.fine_step_s());
   return {};
 }

@@ -32,7 +32,7 @@ def test_edited_description_needs_a_new_chain(edit: dict[str, Any], tmp_path: Pa
     continue_slice(path, exit_code=0, new_chain=True)
 
 
-@pytest.mark.parametrize(("pattern", "exit_code"), [("restart_*", 4), ("restart_total", 0)])
+@pytest.mark.parametrize(("pattern", "exit_code"), [("restart_*", 2), ("restart_total", 0)])
 def test_slice_that_may_lack_a_dropped_file_needs_a_declaration(
     pattern: str, exit_code: int, tmp_path: Path
 ) -> None:

@@ -27,7 +27,7 @@ def test_late_dependence_on_restarts_fails_its_first_wrong_slice(
 def test_slice_before_a_failing_one_is_kept(tmp_path: Path) -> None:
     job_path = write_job(tmp_path, "[ $2 -le 6 ] || exit 3; echo $2 > restart.txt", {})
     assert "in the launch from step 6 to 8" in run_serial(job_path, exit_code=1)
-    (path,) = tmp_path.glob("*/slice_00002/state/restart.txt")
+    path = tmp_path / "result/partial/slice_00002/state/restart.txt"
     assert path.read_text() == "6\n"
 
 

@@ -142,7 +142,8 @@ def test_later_slice_is_compared_on_a_cluster(cluster: Cluster, tmp_path: Path) 
         script = "for s in 1 7; do\n"
         script += f"  [ $1 -lt $s -a $s -le $2 ] && echo {mean} > mean_$s\n"
         script += "done; echo $2 > restart.txt"
-        return cluster.submit(write_job(tmp_path, script, {}, 10, 5, outputs=["mean_*"]))
+        keys = {"outputs": ["mean_*"], "check_every_restart": False}
+        return cluster.submit(write_job(tmp_path, script, {}, 10, 5, **keys))
 
     status = cluster.read_json("wait", submit_job("$((s - $1))"), exit_code=1)
     assert status["accepted_count"] <= 3
