@@ -538,10 +538,13 @@ void Scheduler::occupy_slots(TaskId task_id) {
 
 void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
   Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
-  // The first solve of a command model includes the launches of its split check.
+  // A command model's checks take more launches in its first task, and fewer in its last. This
+  // gives the time of a task with the usual number.
+  const pb::Problem& problem = task.job->problem();
+  const double work_ratio = std::max(problem.scheme().predicted_work_ratio(), 1.0);
   if (const double step_count = task.run->get_steps_per_slice();
-      has_command_model(task.job->problem()) && work > step_count + 1) {
-    time = std::max(limit_estimate(time.count() * step_count / work), Duration(1));
+      has_command_model(problem) && (work > step_count + 1 || (work >= 1 && work_ratio > 1))) {
+    time = std::max(limit_estimate(time.count() * work_ratio * step_count / work), Duration(1));
     work = step_count;
   }
   task.run->record_task_time(task.task, work, time, /*is_split=*/false);
