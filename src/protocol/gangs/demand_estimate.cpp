@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/core/task_properties.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -36,8 +37,10 @@ void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
   const int head_index = std::max(progress.head_index, saved_count);
   const int sequential_count = std::max(progress.fine_end_index - head_index, 0);
   const int later_count = slice_count - head_index - sequential_count;
-  const double chain_ratio = progress.coarse_solve_ratio > 0 ? progress.coarse_solve_ratio
-                                                             : scheme.predicted_chain_ratio();
+  // The time of a command model's solve already includes its checks.
+  const double chain_ratio = has_command_model(problem)        ? 1
+                             : progress.coarse_solve_ratio > 0 ? progress.coarse_solve_ratio
+                                                               : scheme.predicted_chain_ratio();
   const double task_ratio =
       std::max(scheme.predicted_work_ratio() - scheme.predicted_chain_ratio(), 0.0);
   // The last segment has no coarse solve.
