@@ -31,6 +31,13 @@ bool has_live_copy(const Membership& membership, const Copies& copies) {
   return std::ranges::any_of(copies, [&](const auto& copy) { return membership.is_alive(copy); });
 }
 
+// A node with bad links is the last resort once other nodes have lacked the space.
+bool may_copy_to(const Membership& membership, const std::string& name,
+                 const std::vector<std::string>& full_names) {
+  return full_names.empty() ? membership.is_eligible(name)
+                            : membership.is_eligible_despite_links(name);
+}
+
 // Retired, or on a node that is being drained.
 bool is_obsolete(const Membership& membership, const pb::NodeReference& copy) {
   const pb::Member* member = membership.find(copy.name());
@@ -240,7 +247,7 @@ bool SliceReplicator::replicate(BlobRole role, bool is_first_save,
   for (const std::string& name : names) {
     if (!domains.insert(membership.get_failure_domain(name)).second) continue;
     // A full node can confirm its copy, but would never finish fetching a missing one.
-    const bool may_fetch = is_first_save || membership.is_eligible(name);
+    const bool may_fetch = is_first_save || may_copy_to(membership, name, progress.full_names);
     request_copy(role, name, may_fetch ? request : make_verification_request(slice_, role));
     // Without a source, one node recomputes the blob and the next copies it.
     if (domains.size() >= kRequiredCopyCount || !has_source) break;
@@ -280,6 +287,12 @@ std::vector<std::string> SliceReplicator::list_candidates(
     return !used_domains.contains(membership.get_failure_domain(name));
   });
   names.insert(names.end(), others.begin(), others.end());
+  for (const pb::Member* member : membership.get_roster()) {
+    if (may_copy_to(membership, member->name(), progress_[role].full_names) &&
+        std::ranges::count(names, member->name()) == 0) {
+      names.push_back(member->name());
+    }
+  }
   return names;
 }
 

@@ -1,6 +1,7 @@
 // A node whose links are mostly bad is excluded, and nothing else is blamed.
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
 #include "simulator/lasting_faults.h"
 #include "simulator/scenario.h"
 
@@ -113,6 +114,34 @@ void slow_all_links(Scenario& scenario) {
   }
 }
 
+void exclude_last_node(Scenario& scenario) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const int last_index = static_cast<int>(cluster.get_nodes().size()) - 1;
+  for (int index = 0; index < last_index; ++index) {
+    cluster.get_network().set_link_fault(index, last_index, {.blob_delay = 3s});
+    cluster.get_network().set_link_fault(last_index, index, {.blob_delay = 3s});
+  }
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(get_blame(scenario).excluded_names.size(), 1);
+}
+
+TEST(BadLinksTest, NodeWithBadLinksGetsTheCopiesForWhichTheOthersLackSpace) {
+  constexpr int kValueCount = 1 << 16;
+  Scenario scenario(
+      {.node_count = 3,
+       .problem = {.step_count = 20,
+                   .slice_count = 2,
+                   .tolerance = 0,
+                   .model_parameters = {make_number_parameter("value_count", kValueCount)}}});
+  scenario.get_node(0).get_disk().set_capacity_bytes(kValueCount * sizeof(double) * 3 / 4);
+  exclude_last_node(scenario);
+  scenario.submit_job();
+  const pb::ClientResponse outcome =
+      scenario.get_cluster().wait_for_outcome(compute_run_id(kRequestId), 10min);
+  EXPECT_EQ(outcome.run().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(BadLinksTest, FleetWithBadLinksStartsTheQueuedRuns) {
   constexpr int kStorageNodeCount = 3;
   Scenario scenario({.node_count = kStorageNodeCount,
@@ -121,12 +150,7 @@ TEST(BadLinksTest, FleetWithBadLinksStartsTheQueuedRuns) {
                      .max_started_run_count = 1});
   SimulatedCluster& cluster = scenario.get_cluster();
   cluster.add_node({.solve_slot_count = 2, .role = pb::NODE_ROLE_COMPUTE});
-  for (int index = 0; index < kStorageNodeCount; ++index) {
-    cluster.get_network().set_link_fault(index, kStorageNodeCount, {.blob_delay = 3s});
-    cluster.get_network().set_link_fault(kStorageNodeCount, index, {.blob_delay = 3s});
-  }
-  scenario.get_loop().run_for(2min);
-  ASSERT_EQ(get_blame(scenario).excluded_names.size(), 1);
+  exclude_last_node(scenario);
   std::string run_id;
   for (const std::string request_id : {"started", "queued"})
     run_id =
