@@ -30,5 +30,8 @@ even if that takes hours (hang-17).
 `GangSlotsTest.DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne` shows the first cost: a solve of 5 minutes takes 133 on a node that is 30 times as slow. Without a timing, that gang
 gives the same events as a healthy one with a long solve, whose hedge this fix removed.
 
+**Second failed attempt.** A gang on one node without a timing was hedged despite its progress while the ledger showed a free slot. That test then passed. But one healthy run on three nodes got 7 hedges
+of its slice, and in `TinyRunTest.StartsBesideLongFirstTasks` the tiny run waited for 3,748 s instead of under 8 s. Long first tasks are common and such nodes rare, so the change was dropped.
+
 **Tests.** `GangSlotsTest.LongFirstTasksOfHealthyGangsAreNotHedged`, `GangThatWaitsForTheLongTaskOfAnotherIsNotHedged` and `TinyRunTest.StartsBesideLongFirstTasks` fail without
 the rules. `tests/runs/test_long_first_tasks.py` shows it on real processes.

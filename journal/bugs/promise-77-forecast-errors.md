@@ -8,4 +8,4 @@
 
 **Failed attempt.** Crediting open segments with half or all of their work corrected only a night on a full cluster, and was dropped.
 
-**Open,** without a test.
+**Open.** `test_forecast_of_an_unsplit_night_is_within_ten_percent` shows a forecast of 1.19 times the makespan in the simulator.

@@ -216,6 +216,13 @@ TEST_F(SingleSweepTest, StoredProblemWithoutWorkLimitKeepsItsWindow) {
   EXPECT_EQ(count_repeated_slices(), problem_.scheme().initial_window() - 1);
 }
 
+// promise-110
+TEST_F(SingleSweepTest, DISABLED_LaterLossOfAccuracyStaysWithinWorkLimit) {
+  run_job([](int64_t slice_index) { return slice_index < 20 ? 1.0 : 1e4; },
+          /*segment_slice_count=*/1, {.slice_count = 64, .max_work_ratio = 1.2});
+  EXPECT_LE(get_work_ratio(), 1.2) << "W exceeds max_work_ratio";
+}
+
 TEST_F(SingleSweepTest, LaterLossOfAccuracyWastesAtMostOneWindow) {
   run_job([](int64_t slice_index) { return slice_index < 150 ? 1.0 : 1e4; });
   EXPECT_GT(count_repeated_slices(), 0);

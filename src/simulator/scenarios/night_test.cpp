@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <filesystem>
 
 namespace parareal::simulator {
@@ -57,6 +58,16 @@ TEST_F(NightTest, DeadlinesWith15PercentOfSlackAreMetAlthoughANodeDies) {
     for (const NightRun& run : std::span(night.runs).first(3))
       EXPECT_LT(run.duration_s, run.deadline_s) << run.name << ", event_time_s=" << event_time_s;
   }
+}
+
+// promise-77
+TEST_F(NightTest, DISABLED_ForecastOfAnUnsplitNightWithIdleSlotsIsWithin10Percent) {
+  options_.is_splitting_disabled = true;
+  const NightResult night = *run_night(options_);
+  double max_forecast_s = 0;
+  for (const double forecast_s : night.forecast_timeline_s)
+    max_forecast_s = std::fmax(max_forecast_s, forecast_s);
+  EXPECT_LT(max_forecast_s / night.makespan_s, 1.1) << "the forecast is late";
 }
 
 // The runs with later deadlines leave the queue while those with earlier ones are unfinished.
