@@ -1,4 +1,4 @@
-"""Deadlines that several nodes admit at once, and the sample that `update` stores."""
+"""Deadlines that several nodes admit at once."""
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor

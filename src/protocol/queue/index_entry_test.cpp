@@ -32,6 +32,14 @@ TEST(IndexEntryTest, RequirementsNeedTheMemoryOfTheJob) {
   }
 }
 
+TEST(IndexEntryTest, SampleOfAnUpdateSetsTheNominalWork) {
+  pb::Register value = make_register(0);
+  value.mutable_definition()->mutable_job()->mutable_problem()->set_step_count(10);
+  value.mutable_summary()->mutable_control()->set_sampled_step_s(2);
+  update_index_entry(value);
+  EXPECT_EQ(value.summary().index_entry().nominal_work(), 20e6);
+}
+
 TEST(IndexEntryTest, StoredEntryWithoutTheMemoryIsIncompleteUntilItsUpdate) {
   pb::Register value = make_register(10);
   *value.mutable_summary() = make_register(0).summary();
