@@ -92,11 +92,26 @@ Result<Checksum> BlobVerifier::finish() {
                     format_hex(blob_.digest));
 }
 
+std::optional<BlobFile> describe_blob_file(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  const Result<Digest> digest = parse_digest(name);
+  if (!digest || format_hex(*digest) != name) return std::nullopt;
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0 ? !S_ISREG(status.st_mode) : errno == ENOENT)
+    return std::nullopt;
+  return BlobFile{path, *digest, status.st_size};
+}
+
 Result<FileDescriptor> open_blob_file(const BlobFile& blob) {
   auto file = open_file(blob.path, O_RDONLY);
   RETURN_IF_ERROR(file);
   struct stat status{};
   if (fstat(file->get(), &status) != 0) return make_errno_error("stat", blob.path);
+  // describe_blob_file could not read the size, so the file may be intact.
+  if (blob.size_bytes == 0 && status.st_size > 0) {
+    return make_error(ErrorCode::kIo, "the size of {} was unreadable at the start",
+                      blob.path.string());
+  }
   RETURN_IF_ERROR(check_size(blob, status.st_size));
   return file;
 }

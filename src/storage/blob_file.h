@@ -39,6 +39,10 @@ class BlobVerifier {
   std::optional<DigestBuilder> digest_builder_;
 };
 
+// Absent unless `path` is named by a digest and may be a regular file. If its inode is unreadable,
+// size_bytes is 0, and opening it fails with kIo.
+std::optional<BlobFile> describe_blob_file(const std::filesystem::path& path);
+
 // Opens the file for reading. Fails with kDataLoss if it has the wrong size.
 Result<FileDescriptor> open_blob_file(const BlobFile& blob);
 

@@ -49,13 +49,12 @@ BlobStore::BlobStore(std::filesystem::path directory, FileDescriptor directory_f
 Result<void> BlobStore::scan_directory() try {
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const std::string name = entry.path().filename();
-    const auto digest = parse_digest(name);
     if (name.starts_with(kTemporaryPrefix)) {
-      std::filesystem::remove(entry.path());
-    } else if (digest && format_hex(*digest) == name && entry.is_regular_file()) {
-      const auto size_bytes = static_cast<int64_t>(entry.file_size());
-      idle_blobs_.emplace(CompactDigest(*digest), IdleBlob{size_bytes, kUnknownChecksum});
-      stored_bytes_ += size_bytes;
+      unlink(entry.path().c_str());
+    } else if (const std::optional<BlobFile> file = describe_blob_file(entry.path())) {
+      idle_blobs_.emplace(CompactDigest(file->digest),
+                          IdleBlob{file->size_bytes, kUnknownChecksum});
+      stored_bytes_ += file->size_bytes;
     }
   }
   return {};

@@ -44,6 +44,18 @@ TEST_F(UnreadableBlobTest, ReturnsOnceItIsReadable) {
   EXPECT_FALSE(store->is_unreadable(digest_));
 }
 
+TEST_F(UnreadableBlobTest, IsKeptByAStartThatCannotReadItsSize) {
+  ASSERT_TRUE(BlobStore::open(directory.get_path(), 0, [](auto&&...) {}));
+  reopen_store();
+  const BlobHandle blob = store->find(digest_);
+  EXPECT_EQ(store->verify(blob).error().code, ErrorCode::kIo);
+  EXPECT_TRUE(store->is_unreadable(digest_));
+  std::filesystem::rename(hidden_path_, path_);
+  EXPECT_EQ(store->verify(blob).error().code, ErrorCode::kIo);
+  EXPECT_EQ(read_blob(digest_), content_);
+  EXPECT_TRUE(store->verify(add_blob(content_)));
+}
+
 TEST_F(UnreadableBlobTest, IsReplacedOnlyByASyncedCopy) {
   {
     const ScopedDiskFaults faults({.should_fail_sync = is_regular_file});

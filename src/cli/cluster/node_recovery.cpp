@@ -41,11 +41,8 @@ std::vector<BlobFile> list_blob_files(const fs::path& data_directory) {
   std::vector<BlobFile> files;
   if (!fs::exists(data_directory / kBlobDirectoryName)) return files;
   for (const auto& entry : fs::directory_iterator(data_directory / kBlobDirectoryName)) {
-    const std::string name = entry.path().filename();
-    const Result<Digest> digest = parse_digest(name);
-    if (digest && format_hex(*digest) == name && entry.is_regular_file()) {
-      files.push_back({entry.path(), *digest, static_cast<int64_t>(entry.file_size())});
-    }
+    if (std::optional<BlobFile> file = describe_blob_file(entry.path()))
+      files.push_back(*std::move(file));
   }
   return files;
 }
@@ -88,7 +85,8 @@ Result<pb::DirectoryInventory> scan_data_directory(const fs::path& directory) {
   StoredState state{std::move(snapshot->values), std::vector<Digest>(files.size())};
   RETURN_IF_ERROR(process_files(files.size(), [&](int index) -> Result<void> {
     const BlobFile& file = files[index];
-    if (access(file.path.c_str(), R_OK) != 0) return make_errno_error("read", file.path);
+    if (access(file.path.c_str(), R_OK) != 0 && errno == EACCES)
+      return make_errno_error("read", file.path);
     const Result<Checksum> checksum = verify_blob_file(file);
     if (checksum) state.blob_digests[index] = file.digest;
     // A lack of memory or descriptors says nothing about the file.
