@@ -36,6 +36,8 @@ json make_run_report(const RecoveredRun& run) {
           {"is_reopened", run.is_reopened},
           {"has_other_job", run.has_other_job},
           {"has_merged_control", run.has_merged_control},
+          {"merged_failure_code",
+           run.merged_failure_code.empty() ? json() : json(run.merged_failure_code)},
           {"has_lost_predecessor", run.has_lost_predecessor},
           {"has_lost_retry_source", run.has_lost_retry_source},
           {"new_ensemble_id",
@@ -116,6 +118,10 @@ std::vector<std::string> list_findings(const json& run) {
   if (run.at("has_other_job")) findings.emplace_back("another job with its ID was left out");
   if (run.at("has_merged_control"))
     findings.emplace_back("it has another cluster's hold or longer retention");
+  if (const json& code = run.at("merged_failure_code"); !code.is_null()) {
+    findings.push_back(fmt::format("another directory's failure or other states show {}",
+                                   code.get<std::string>()));
+  }
   if (run.at("has_lost_predecessor"))
     findings.emplace_back("the run that it continues was left out");
   if (run.at("has_lost_retry_source"))

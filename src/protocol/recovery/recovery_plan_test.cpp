@@ -282,6 +282,7 @@ class History {
     pb::Certificate& certificate = *record.add_slices()->mutable_certificate();
     certificate.set_slice_index(slice_index);
     certificate.mutable_output()->set_digest(compute_output(job.problem(), slice_index));
+    certificate.set_predecessor_output_digest(compute_output(job.problem(), slice_index - 1));
     if (slice_index == kSliceCount - 1) set_outcome(value, pb::RUN_STATE_COMPLETE, world_->time_ms);
   }
 

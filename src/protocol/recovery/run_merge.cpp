@@ -1,6 +1,7 @@
 #include "protocol/recovery/run_merge.h"
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <deque>
 #include <limits>
@@ -9,7 +10,9 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/core/failure.h"
 #include "protocol/membership/run_control.h"
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/data_set_record.h"
 #include "protocol/record/record_election.h"
 #include "protocol/record/record_state.h"
@@ -17,6 +20,7 @@
 #include "protocol/record/thinning_decision.h"
 #include "protocol/runs/run_directory.h"
 #include "protocol/slices/thinning.h"
+#include "scheme/certificate/disproof.h"
 
 namespace parareal {
 namespace {
@@ -130,16 +134,45 @@ std::optional<int> find_final_saved_count(const ClusterView& view) {
   return std::nullopt;
 }
 
-// Returns how many of the slices any cluster may have reported to its clients.
-int merge_slices(const RunEvidence& evidence, const std::vector<ClusterView>& views,
-                 const Views& kept_views, const EvidenceById& all_evidence, RecoveredRun& run) {
+using SlicesByIndex = std::map<int, const pb::SavedSlice*>;
+
+// Whether `certificate` belongs to another trajectory than `slices`.
+bool contradicts_slices(const pb::Certificate& certificate, const SlicesByIndex& slices) {
+  const auto find_certificate = [&](int offset) {
+    const auto entry = slices.find(certificate.slice_index() + offset);
+    return entry == slices.end() ? nullptr : &entry->second->certificate();
+  };
+  if (const pb::Certificate* same = find_certificate(0)) {
+    return std::ranges::any_of(list_blob_roles(certificate), [&](BlobRole role) {
+      return get_blob(*same, role).digest() != get_blob(certificate, role).digest();
+    });
+  }
+  const pb::Certificate* previous = find_certificate(-1);
+  const pb::Certificate* next = find_certificate(1);
+  return (previous && previous->output().digest() != certificate.predecessor_output_digest()) ||
+         (next && next->predecessor_output_digest() != certificate.output().digest());
+}
+
+struct SliceMerge {
+  int reported_count = 0;  // Of the slices that any cluster may have reported to its clients.
+  std::optional<int> conflict_index;
+};
+
+// The slices of `chosen` come first. Another cluster adds its own up to the first contradiction.
+SliceMerge merge_slices(const RunEvidence& evidence, const std::vector<ClusterView>& views,
+                        const Views& kept_views, const ClusterView& chosen,
+                        const EvidenceById& all_evidence, RecoveredRun& run) {
   const pb::RunDefinition& definition = run.value.definition();
-  std::map<int, const pb::SavedSlice*> slices_by_index;
-  int reported_count = 0;
+  Views ordered_views = {&chosen};
   for (const ClusterView& view : views) {
-    const int rank = view.cluster->rank;
-    const bool is_kept = std::ranges::count(kept_views, &view) > 0;
-    const int max_count = find_final_saved_count(view).value_or(INT_MAX);
+    if (&view != &chosen) ordered_views.push_back(&view);
+  }
+  SlicesByIndex slices_by_index;
+  SliceMerge merge;
+  for (const ClusterView* view : ordered_views) {
+    const int rank = view->cluster->rank;
+    const bool is_kept = std::ranges::count(kept_views, view) > 0;
+    SlicesByIndex own_slices;
     for (const auto* record : evidence.at(rank).records) {
       const pb::Register& decided = record->stored().decided();
       if (!is_created(decided.summary())) continue;
@@ -147,16 +180,52 @@ int merge_slices(const RunEvidence& evidence, const std::vector<ClusterView>& vi
                                           {run.source_rank, &definition}, all_evidence);
       run.has_other_job |= is_kept && !is_same;
       if (!is_same || is_provisional(definition)) continue;
-      // The certificates are a function of the job, so any disk's will do.
-      for (const pb::SavedSlice& slice : record->slices()) {
-        const int slice_index = slice.certificate().slice_index();
-        slices_by_index.emplace(slice_index, &slice);
-        reported_count = std::max(reported_count, std::min(slice_index + 1, max_count));
-      }
+      for (const pb::SavedSlice& slice : record->slices())
+        own_slices.emplace(slice.certificate().slice_index(), &slice);
     }
+    const auto conflict = std::ranges::find_if(own_slices, [&](const auto& entry) {
+      return contradicts_slices(entry.second->certificate(), slices_by_index);
+    });
+    if (conflict != own_slices.end()) merge.conflict_index = conflict->first;
+    own_slices.erase(conflict, own_slices.end());
+    if (own_slices.empty()) continue;
+    const int max_count = find_final_saved_count(*view).value_or(INT_MAX);
+    merge.reported_count =
+        std::max(merge.reported_count, std::min(own_slices.rbegin()->first + 1, max_count));
+    slices_by_index.merge(own_slices);
   }
   for (const auto& [index, slice] : slices_by_index) run.slices.push_back(*slice);
-  return std::min(reported_count, count_saved_slices(run));
+  merge.reported_count = std::min(merge.reported_count, count_saved_slices(run));
+  return merge;
+}
+
+// Without a code unless the cluster has failed the run, and thereby disproved bounds.
+pb::Failure find_disproof(const ClusterView& view) {
+  if (disproves_bound(view.value.failure().code(), /*error_bound=*/1)) return view.value.failure();
+  const pb::RunSummary& summary = view.tombstone ? *view.tombstone : view.published;
+  // A merge may have given the code to the tombstone of a cancelled run.
+  if (!view.tombstone && summary.state() != pb::RUN_STATE_FAILED) return {};
+  return make_failure(view.tombstone ? summary.disproving_failure_code()
+                                     : summary.index_entry().disproving_failure_code(),
+                      "a recovered directory shows this failure, but lacks its message");
+}
+
+// Whether the failure `code` disproves a bound that `known_code` does not.
+bool extends_disproof(const std::string& code, const std::string& known_code) {
+  return std::ranges::any_of(std::array{0.0, 1.0}, [&](double error_bound) {
+    return disproves_bound(code, error_bound) && !disproves_bound(known_code, error_bound);
+  });
+}
+
+// As for a retry, only the run's completion clears the doubt.
+void merge_disproof(const pb::Failure& failure, int64_t wall_time_ms, RecoveredRun& run) {
+  if (!extends_disproof(failure.code(), get_disproving_failure_code(run.value))) return;
+  run.merged_failure_code = failure.code();
+  if (run.value.summary().state() == pb::RUN_STATE_COMPLETE) return;
+  set_outcome(run.value, pb::RUN_STATE_FAILED, wall_time_ms);
+  run.value.mutable_summary()->set_state(pb::RUN_STATE_FAILED);
+  *run.value.mutable_failure() = failure;
+  run.is_reopened = false;
 }
 
 void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, RecoveredRun& run) {
@@ -232,7 +301,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
   summary.clear_deleted_submitted_at_ms();
   summary.clear_deleted_import_id();
   summary.clear_disproving_failure_code();
-  const int reported_count = merge_slices(evidence, views, kept_views, all_evidence, run);
+  const SliceMerge slices = merge_slices(evidence, views, kept_views, chosen, all_evidence, run);
 
   Views same_views;
   pb::RunState published_state =
@@ -248,10 +317,19 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
     }
   }
   merge_outcome(published_state, wall_time_ms, run);
+  for (const ClusterView& view : views) {
+    if (view.value.has_definition()
+            ? is_same_record(get_definition(view), get_definition(definition_view), all_evidence)
+            : may_be_same_submission(view.value, chosen.value)) {
+      merge_disproof(find_disproof(view), wall_time_ms, run);
+    }
+  }
+  if (slices.conflict_index)
+    merge_disproof(make_nondeterminism_failure(*slices.conflict_index), wall_time_ms, run);
   if (summary.state() == pb::RUN_STATE_RUNNING || summary.state() == pb::RUN_STATE_COMPLETE) {
     summary.clear_final_saved_count();
   } else if (const std::optional<int> final_count = find_final_saved_count(chosen)) {
-    summary.set_final_saved_count(std::max(*final_count, reported_count));
+    summary.set_final_saved_count(std::max(*final_count, slices.reported_count));
     run.value.clear_awaits_final_saved_count();
   }
   for (const ClusterView* view : same_views) {
@@ -330,6 +408,16 @@ RecoveredRun merge_clusters(const RunEvidence& evidence, const EvidenceById& all
   } else if (!deletions.empty()) {
     *run.value.mutable_summary() = *deletions.front()->tombstone;
     run.source_rank = deletions.front()->cluster->rank;
+    // The continuations of the deleted run still rest on its bounds.
+    pb::RunSummary& tombstone = *run.value.mutable_summary();
+    for (const ClusterView& view : views) {
+      const std::string code = find_disproof(view).code();
+      if (tombstone.state() != pb::RUN_STATE_COMPLETE &&
+          may_be_same_submission(view.value, deletions.front()->value) &&
+          extends_disproof(code, tombstone.disproving_failure_code())) {
+        tombstone.set_disproving_failure_code(code);
+      }
+    }
     run.has_dropped_record = std::ranges::any_of(views, [](const ClusterView& view) {
       return view.value.has_definition() && !view.tombstone;
     });

@@ -25,8 +25,10 @@ struct RecoveredRun {
   std::vector<OtherVersion> other_versions = {};
   // It had ended, but its failure or some certificates are lost, so it runs again.
   bool is_reopened = false;
-  bool has_other_job = false;          // A disk has another job, content or secret under the ID.
-  bool has_merged_control = false;     // It has another cluster's hold or longer retention.
+  bool has_other_job = false;       // A disk has another job, content or secret under the ID.
+  bool has_merged_control = false;  // It has another cluster's hold or longer retention.
+  // The failure that another directory shows, or that its other states of the same job prove.
+  std::string merged_failure_code = {};
   bool has_dropped_record = false;     // It is deleted, although a source cluster still had it.
   bool has_lost_predecessor = false;   // Another job has the ID of the run that it continued.
   bool has_lost_retry_source = false;  // Another job has the ID of the run that it retried.

@@ -17,11 +17,20 @@ class RunMergeTest : public testing::Test {
     return value;
   }
 
+  static pb::Register make_failed_register(const std::string& failure_code) {
+    pb::Register value = make_register(3, pb::RUN_STATE_FAILED);
+    value.mutable_failure()->set_code(failure_code);
+    return value;
+  }
+
   pb::StoredRecord& add_record(const pb::Register& decided, const std::vector<int>& slice_indexes,
-                               bool is_recovered = false) {
+                               bool is_recovered = false, const std::string& trajectory = "") {
     pb::DirectoryInventory::Record& record = records_.emplace_back();
     for (const int index : slice_indexes) {
-      record.add_slices()->mutable_certificate()->set_slice_index(index);
+      pb::Certificate& certificate = *record.add_slices()->mutable_certificate();
+      certificate.set_slice_index(index);
+      certificate.mutable_output()->set_digest(trajectory + std::to_string(index));
+      certificate.set_predecessor_output_digest(trajectory + std::to_string(index - 1));
     }
     *record.mutable_stored()->mutable_decided() = decided;
     get_evidence(is_recovered ? recovered_ : original_).records.push_back(&record);
@@ -147,6 +156,54 @@ TEST_F(RunMergeTest, DeletionHoldsUnlessALaterClusterHasTheRun) {
   EXPECT_TRUE(merge_evidence().value.summary().is_deleted());
   add_record(make_register(3, pb::RUN_STATE_COMPLETE), {0, 1}, /*is_recovered=*/true);
   EXPECT_FALSE(merge_evidence().value.summary().is_deleted());
+}
+
+TEST_F(RunMergeTest, OnlyADisprovingFailureOfAnotherClusterEndsTheRun) {
+  add_record(make_register(1), {0}, /*is_recovered=*/true);
+  pb::Register& failed = *add_record(make_failed_register("worker_failure"), {0}).mutable_decided();
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_RUNNING);
+  failed = make_failed_register("error_bound_contradicted");
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_FAILED);
+  add_record(make_register(2, pb::RUN_STATE_CANCELLED), {0}, /*is_recovered=*/true);
+  const RecoveredRun run = merge_evidence();
+  EXPECT_EQ(run.value.summary().state(), pb::RUN_STATE_FAILED);
+  EXPECT_EQ(run.value.failure().code(), "error_bound_contradicted");
+  EXPECT_EQ(run.merged_failure_code, "error_bound_contradicted");
+}
+
+TEST_F(RunMergeTest, DisproofOutlivesTheUndoneDeletionOfItsRun) {
+  add_record(make_register(1), {0}, /*is_recovered=*/true);
+  pb::RunSummary& tombstone = add_summary(make_register(4, pb::RUN_STATE_FAILED));
+  tombstone.set_is_deleted(true);
+  tombstone.set_disproving_failure_code("split_changes_result");
+  EXPECT_EQ(merge_evidence().value.failure().code(), "split_changes_result");
+}
+
+TEST_F(RunMergeTest, TombstoneGetsTheDisproofOfAnotherCluster) {
+  pb::Register deleted = make_register(2, pb::RUN_STATE_CANCELLED);
+  deleted.mutable_summary()->set_is_deleted(true);
+  add_record(deleted, {}, /*is_recovered=*/true);
+  add_record(make_failed_register("split_changes_result"), {0});
+  const pb::RunSummary summary = merge_evidence().value.summary();
+  EXPECT_TRUE(summary.is_deleted());
+  EXPECT_EQ(summary.disproving_failure_code(), "split_changes_result");
+}
+
+TEST_F(RunMergeTest, CompleteTrajectoryIsNotMixedWithAnother) {
+  add_record(make_register(1), {0}, /*is_recovered=*/true, "restored");
+  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  const RecoveredRun run = merge_evidence();
+  EXPECT_EQ(run.value.summary().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(run.slices.at(0).certificate().output().digest(), "0");
+  EXPECT_EQ(run.merged_failure_code, "nondeterministic_model");
+}
+
+TEST_F(RunMergeTest, TwoUnfinishedTrajectoriesFailTheRun) {
+  add_record(make_register(1), {0}, /*is_recovered=*/true, "restored");
+  add_record(make_register(1), {1});
+  const RecoveredRun run = merge_evidence();
+  EXPECT_EQ(run.value.failure().code(), "nondeterministic_model");
+  EXPECT_EQ(run.slices.size(), 1);
 }
 
 TEST_F(RunMergeTest, CertificatesOfAnotherJobAreLeftOut) {
