@@ -23,7 +23,8 @@ the seed, which fails without the reconnection.
 single ones, and restores or removes absent nodes whenever a quorum may be lacking. A wrong refusal in these cases passes.
 
 **Failing seeds.** In 96001022 and 96003139, a removed node with broken links restarts and cannot join, so it never learns of its removal. The check for leaks
-counts its blobs, although a retired directory keeps them by design. They are not exempted.
+counts its blobs, although a retired directory keeps them by design. So did seed 1302964 at d15f17dc, in which every node that the removed one knew had been removed too.
+Before that check, the operator now stops a removed node that has not joined since its start. One that has joined must still stop by itself (`RemovalTest.BlobsOfARemovedNodeThatReachesNoMemberAreNoLeak`).
 
 **Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or if that
 machine and retired disks block the catch-up of a record's latest holders. The second case replaces the 30 s, which had avoided it.

@@ -233,6 +233,20 @@ std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_d
   return "";
 }
 
+// A removed node learns of that only from a member, and keeps its data directory either way. One
+// that has joined must stop by itself.
+void stop_unjoined_removed_nodes(SimulatedCluster& cluster) {
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_running() || node.is_ready()) continue;
+    const auto is_removal_stored = [&](SimulatedNode& other) {
+      return read_row<pb::Member>(other, kMemberKeyPrefix + node.get_name()).mode() ==
+             pb::NODE_MODE_REMOVED;
+    };
+    if (std::ranges::any_of(cluster.get_nodes(), is_removal_stored))
+      node.crash(CrashKind::kProcess);
+  }
+}
+
 std::string find_stale_compute_node(SimulatedCluster& cluster) {
   std::set<std::string> expected_names;
   for (const SimulatedNode& node : cluster.get_nodes()) {
@@ -320,6 +334,7 @@ void wait_for_cleanup(SimulatedCluster& cluster) {
   if (std::ranges::any_of(checker.get_runs(),
                           [&](const auto& entry) { return checker.may_be_lost(entry.first); }))
     return;
+  stop_unjoined_removed_nodes(cluster);
   const std::set<Digest> saved_digests = get_saved_digests(checker);
   cluster.wait_until_clear([&] { return find_leak(cluster, saved_digests); },
                            get_repair_timeout(cluster));

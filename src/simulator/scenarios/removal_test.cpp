@@ -400,6 +400,18 @@ TEST(RemovalTest, FencedNodeTakesNothingNewAndCannotBeResumed) {
   }
 }
 
+TEST(RemovalTest, BlobsOfARemovedNodeThatReachesNoMemberAreNoLeak) {
+  Scenario scenario;
+  scenario.submit_job();
+  const pb::RunStatus run = scenario.wait_until_complete();
+  SimulatedNode& node = scenario.get_cluster().get_node(run.slices(0).output_copies(0).name());
+  wait_until_removed(scenario, {node.get_name()});
+  isolate_node(scenario.get_cluster(), node.get_index());
+  node.start();
+  wait_for_cleanup(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RemovalTest, RemovedNodesThatRestartTogetherAreNoQuorum) {
   for (const bool are_silent : {false, true}) {
     Scenario scenario({.node_count = 7});
