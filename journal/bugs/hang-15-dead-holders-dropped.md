@@ -58,3 +58,23 @@ domain down. `RecordQuorumTest.DISABLED_RestartInUnevenDomainsWithAbsentNodesBlo
 Seed 7310232 failed at c0cceca, and was not exempted; a later change of its removals hides the case. All five holders of a record restart, and one is then destroyed. Each of two holders that share a failure domain
 needs three of the other four, and cannot count the other. Only two holders catch up, which is no majority. The rule is the one that keeps a domain's old disks
 from outvoting a decision. `test_restart_of_four_of_five_nodes_keeps_runs_available` shows it on real nodes.
+
+Call the holders A1 and A2, which share a domain, B, C and E. Snapshots of A1 and A2 are taken, and then:
+
+1. All five lose power, and E never returns.
+2. B and C lose power. A1, A2 and E acknowledge a cancel. E is destroyed, and the domain of A1 and A2 is restored from the snapshots.
+
+The four that start have the same disks and start numbers in both. If they answered, the old disks of one domain would undo an acknowledged cancel in the second.
+
+## The other forms have the same two histories
+
+Each form has silent nodes S, and restarted nodes D of one domain, which together are a majority of a group. In the second history S and D acknowledge something while the others are briefly cut off, and D is restored to just before.
+
+| Form | S | D | The group | What an answer would undo |
+|---|---|---|---|---|
+| Domains of 3, 2 and 1 | One silent node of the largest | The restarted node | 3 | A submission with the same request ID |
+| Domains of 3, 1 and 1, all restarted | One small domain | Any other holder | 3 | The same |
+| An import, 2 of 3 restarted | The third node | Either of the two | 3 | The data set's deletion |
+| 15 nodes in 3 domains, all restarted | The 3 that stayed absent | Another domain's 5 | 15 | A submission with the same request ID |
+
+These arguments assume that a domain's disks can be rolled back unnoticed. A counter outside the disk, such as a TPM's, would tell the histories apart, and nodes have none.

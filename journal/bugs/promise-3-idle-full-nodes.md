@@ -24,4 +24,6 @@ shrank for inputs that all nodes already had, and a queued continuation never st
 
 **Why no choice of holders works.** With k nodes that have space, the inputs have k copies, so k lost disks fail the run. Guarantee 6
 promises more than that of any acknowledged run. The job gets 429 instead, also if the nodes lack space only for its inputs.
+
+In the test, three full and two added nodes hold the record. Guarantee 6 lets any two of the five be lost. If those are the added ones, no copy of the input is left, whatever the nodes have done, so acknowledging the job breaks that guarantee.
 `tests/known_issues/test_input_storage.py` shows it.

@@ -39,3 +39,7 @@ A holder that was paused for 12 s at a run's end delayed the expiry by 12 s whil
 Ages have since been counted in uptime, so the time in which all holders are stopped, and that before an upgrade or a recovery, is missing. After a start, only the wall clocks know that time, and
 a cluster that has been down for a month equals one whose clocks are a month ahead. A late expiry is safer than a loss, so this stays open.
 `test_retention_includes_the_downtime_of_the_cluster` is expected to fail.
+
+The two histories: all holders stop for 31 days with `retention_days = 30`; or they restart at once, and a wrong time server sets their clocks 31 days ahead. Their disks and all their clocks then read the same, and an expiry
+in the second deletes a result a month early ([loss-6](loss-6-wrong-clock-expires-run.md)). A release before 0.5.0 stored no ages, so the same holds for the time before its upgrade.
+A recovery could carry the ages over. That was not attempted, since a restored run would then expire while its operator is still checking the restore.

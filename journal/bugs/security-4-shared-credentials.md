@@ -28,3 +28,5 @@ give the key. The rest needs a sandbox, certificates per node and user accounts.
 **Tests.** `tests/models/test_worker_credentials.py` covers the first row. `test_model_cannot_read_cluster_key` is expected to fail.
 
 **The model's part was ended** by [the sandbox](../model-host.md), and the clients' by [named tokens](../named-tokens.md). A removed host still keeps the key.
+
+While all nodes share one key, the removed host can send exactly the bytes that a new member with another name would, so no rule can refuse one and admit the other. A certificate per node would end that. It is a new feature, and was not attempted.
