@@ -250,3 +250,24 @@ def test_derived_name_replaces_no_subset_of_a_result(client, make_job, tmp_path)
     content = (tmp_path / "subset.nc").replace(path).read_bytes()
     client.run(*arguments, exit_code=2)
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("earlier_increment", [1, 2])
+def test_fetch_keeps_a_released_state_only_if_it_is_that_of_the_slice(
+    cluster, tmp_path, earlier_increment
+):
+    directory = tmp_path / "result"
+
+    def write_job(increment, **keys):
+        model = {"variables": {"increment": increment}}
+        return write_counter_job(tmp_path / "job.toml", model, **keys)
+
+    cluster.run("serial", write_job(earlier_increment), "--output", directory)
+    state_path = directory / "slice_00000/state/restart.txt"
+    assert state_path.exists()
+    # As another release would encode it.
+    description_path = directory / "slice_00000/slice.json"
+    description_path.write_text(json.dumps(json.loads(description_path.read_text())))
+    run_id = cluster.complete_run(write_job(1, keep_every_slices=4))
+    assert cluster.read_json("fetch", run_id, "--output", directory)["released_slice_count"] == 3
+    assert state_path.exists() == (earlier_increment == 1)

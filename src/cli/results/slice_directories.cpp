@@ -19,6 +19,14 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
   return {fs::directory_iterator(directory), fs::directory_iterator()};
 }
 
+// Returns an empty string if the description of `slice_path` has no such digest.
+std::string read_stored_digest(const fs::path& slice_path, const char* key) {
+  const Result<std::string> text =
+      read_file(slice_path / kSliceDescriptionName, kMaxDescriptionSizeBytes);
+  auto description = nlohmann::json::parse(text ? *text : "", nullptr, /*allow_exceptions=*/false);
+  return description.is_object() && description[key].is_string() ? description[key] : "";
+}
+
 // Returns whether `target` is another slice than the staged one. Fails if it is, and has files
 // other than those that its description names.
 Result<bool> check_replaced_slice(const fs::path& staged_path, const fs::path& target) {
@@ -30,8 +38,6 @@ Result<bool> check_replaced_slice(const fs::path& staged_path, const fs::path& t
       read_file(target / kSliceDescriptionName, kMaxDescriptionSizeBytes);
   RETURN_IF_ERROR(old_description);
   if (*description == *old_description) return false;
-  auto digests = nlohmann::json::parse(*old_description, nullptr, /*allow_exceptions=*/false);
-  if (!digests.is_object()) digests = nlohmann::json::object();
   for (const auto& [name, key] :
        {std::pair{kStateDirectoryName, "sha256"}, {kOutputsDirectoryName, "outputs_sha256"}}) {
     if (!fs::is_directory(target / name) || fs::is_empty(target / name)) continue;
@@ -39,7 +45,7 @@ Result<bool> check_replaced_slice(const fs::path& staged_path, const fs::path& t
     const Result<BlobFile> archive = pack_directory(target / name, archive_path);
     fs::remove(archive_path);
     RETURN_IF_ERROR(archive);
-    if (format_hex(archive->digest) == digests.value(key, "")) continue;
+    if (format_hex(archive->digest) == read_stored_digest(target, key)) continue;
     return make_error(ErrorCode::kConflict,
                       "{} belongs to another result, and its files were changed after they were "
                       "written; delete it, or choose another path",
@@ -177,7 +183,12 @@ Result<void> SliceDirectories::commit_slice(const fs::path& staged_path,
     return {};
   }
   if (!replaces_other_slice) return merge_directory(staged_path, target);
-  for (const char* name : {kStateDirectoryName, kOutputsDirectoryName, kSliceDescriptionName})
+  // Another release, or a later failure, changes the description of the same state.
+  if (fs::exists(staged_path / kStateDirectoryName) ||
+      read_stored_digest(staged_path, "sha256") != read_stored_digest(target, "sha256")) {
+    replace_entry(staged_path / kStateDirectoryName, target / kStateDirectoryName);
+  }
+  for (const char* name : {kOutputsDirectoryName, kSliceDescriptionName})
     replace_entry(staged_path / name, target / name);
   return sync_path(target);
 }
