@@ -50,6 +50,8 @@ def test_simultaneous_submissions_get_only_the_deadlines_that_fit(
 
 def test_simultaneous_updates_get_only_the_deadline_that_fits(cluster: Cluster) -> None:
     run_ids = [cluster.submit_by_http(JOB) for _ in range(NODE_COUNT)]
+    for index in range(NODE_COUNT):  # Each node then has a recent listing, and the runs' samples.
+        cluster.send_request(index, "GET", "/v1/runs")
 
     def update_deadline(index: int) -> dict:
         path = f"/v1/runs/{run_ids[index]}"
