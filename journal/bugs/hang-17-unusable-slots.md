@@ -74,6 +74,10 @@ gang could concede. It waits longer on a cluster of one slot, or behind other un
 a gang's loss leaves such a wait. Removing it needs gang members that can be suspended, which we have not attempted.
 `tests/known_issues/test_scheduling.py` shows each form, most of them with `TinyRunDelayTest`.
 
+**Failed attempt.** Gangs conceded in any task, without the limit of 30 s, and down to no slot, and an untimed run could take the only slot. Two of the five cases of `TinyRunDelayTest` then passed.
+The tiny run still waited 58 s for a coarse solve, 30 s for solves without tiles, and 333 s behind new runs, and a slice that samples output took 323 s instead of 163 s. The two that passed
+need a gang's loss to be unbounded, and a run that may hang to get the only slot, so nothing of it was kept.
+
 **Two rules that were considered for all those forms, and not built.**
 
 - One more slot per node, in which a run without a timing or with little work runs for a few seconds beside the others. A plain worker is 17 nice levels below a member, so it would get 2% of a
