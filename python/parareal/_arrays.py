@@ -72,14 +72,25 @@ def _apply_stored_type(array: Any) -> Any:
     scale, offset = float(encoding.get("scale_factor", 1)), float(encoding.get("add_offset", 0))
     epsilon = float(numpy.finfo(array.dtype).eps)
     is_integer = stored_type.kind in "iu"
-    fill_value = default_fillvals.get(stored_type.str[1:]) if stored_type.itemsize > 1 else None
     array = array.variable.to_base_variable().copy(deep=False)
-    if fill_value and "_FillValue" not in encoding | array.attrs and "_Unsigned" not in encoding:
-        value = numpy.float64(fill_value * scale + offset)
+    may_have_fill_value = "_FillValue" not in encoding | array.attrs and "_Unsigned" not in encoding
+    if is_integer:
+        # An operation in place, such as `array /= 86400`, keeps the encoding.
+        values = numpy.unique(array.values[numpy.isfinite(array.values)]).astype(float)
+        codes = numpy.round((values - offset) / (scale or 1))
+        is_packed = abs(codes * scale + offset - values) <= 2 * epsilon * (
+            abs(values) + abs(offset)
+        )
+        if 2 * numpy.unique(codes[is_packed]).size <= values.size:
+            return array
+        if "scale_factor" in encoding:
+            array.attrs["parareal_packing_error"] = abs(scale) / 2 + epsilon * abs(offset)
+        limits = numpy.iinfo(stored_type)
+        may_have_fill_value &= limits.min <= codes.min() and codes.max() <= limits.max
+    if may_have_fill_value and stored_type.itemsize > 1 and stored_type.str[1:] in default_fillvals:
+        value = numpy.float64(default_fillvals[stored_type.str[1:]] * scale + offset)
         tolerance = abs(scale) / 2 if is_integer else epsilon * abs(value)
         array.values = numpy.where(abs(array.values - value) <= tolerance, numpy.nan, array.values)
-    if is_integer and "scale_factor" in encoding:
-        array.attrs["parareal_packing_error"] = abs(scale) / 2 + epsilon * abs(offset)
     return array
 
 

@@ -105,3 +105,27 @@ def test_element_of_an_ensembles_run_ids_is_text() -> None:
 def test_zarr_path_is_refused_before_the_download() -> None:
     with pytest.raises(parareal.RefusedError, match="open_zarr"):
         open_dataset("result.zarr", lambda: pytest.fail("it was downloaded"), "run_id", [])
+
+
+def load_packed_array(path: Path, codes: list[int], scale: float, offset: float) -> Any:
+    attributes = {"scale_factor": scale, "add_offset": offset}
+    xarray.Dataset({"flux": ("x", numpy.array(codes, "i2"), attributes)}).to_netcdf(path)
+    return xarray.load_dataset(path).flux
+
+
+@pytest.mark.parametrize("divisor", [86400, 1e12])
+def test_array_that_is_converted_in_place_has_no_packing_error(
+    tmp_path: Path, divisor: float
+) -> None:
+    array = load_packed_array(tmp_path / "input.nc", [-30000, -1001, 20003], 422, 422 * 30000.0)
+    array[1] = 1234.5
+    assert read_stored_input(array).attrs["parareal_packing_error"] >= 211
+    array /= divisor
+    assert "parareal_packing_error" not in read_stored_input(array).attrs
+
+
+@pytest.mark.parametrize("shift", [5, 5.002])
+def test_value_that_is_shifted_in_place_is_no_fill_value(tmp_path: Path, shift: float) -> None:
+    array = load_packed_array(tmp_path / "input.nc", [-32766, -32267, 100], 0.01, 340)
+    array -= shift
+    assert read_stored_input(array).values.tolist() == array.values.tolist()
