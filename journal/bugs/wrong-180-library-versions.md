@@ -10,9 +10,11 @@
 The copy has HDF5 1.8's structures: compact links and attributes, a fractal heap if an attribute exceeds 64 KiB, version 1 B-trees of chunks, and a constant `_NCProperties`.
 It keeps the attributes that NetCDF hides, so it needs no knowledge of NetCDF's conventions. Classic files have one specified layout, and are copied as before.
 
-**Checked.** HDF5 2.2.0 with NetCDF 4.10.1, and HDF5 1.10.8 with NetCDF 4.9.0, read the copies of the test's files, and append to them, as they do with the sources.
+The copy replaces the model's only file, so it is first read back through both libraries. Its dimensions, variables, fill values, attributes, and values or stored chunks must equal the source's. Otherwise the file stays as written.
 
-**Cost.** About 1,000 lines. The library's encoder stays for the versions `command` and `command-2`, whose stored bytes cannot change; a host with other libraries gives an explicit error when it recomputes them.
+**Checked.** Nodes with HDF5 1.10.6 and NetCDF 4.8.1 gave the same bytes as a client with 1.10.8 and 4.9.0. HDF5 2.2.0 with NetCDF 4.10.1, and HDF5 1.10.8 with NetCDF 4.9.0, read the copies of the test's files and of 240 random ones, and append to them, as they do with the sources.
+
+**Cost.** About 1,200 lines, and a second read of the source and of the copy. The library's encoder stays for the versions `command` and `command-2`, whose stored bytes cannot change; a host with other libraries gives an explicit error when it recomputes them.
 A variable of strings loses its compression, which covered only the references to its strings.
 
 **Rejected.**

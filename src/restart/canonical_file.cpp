@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "netcdf_library/lazy_library.h"
 #include "restart/chunk_copy.h"
+#include "restart/copy_verification.h"
 #include "restart/hdf5_copy.h"
 #include "restart/hdf5_file.h"
 #include "restart/netcdf_file.h"
@@ -42,14 +43,15 @@ class FileCopier {
 
   // Returns whether the copy has all objects of the source.
   Result<bool> write_copy(const std::filesystem::path& path) {
-    if (is_hdf5() && !file_.uses_library_encoder && !file_.converts_hdf5) {
-      const Result<bool> is_written = write_hdf5_copy(
-          file_, path, [this](const std::string& name) { return is_volatile(name); });
-      if (!is_written || !*is_written) return is_written;
-    } else {
+    if (!is_hdf5() || file_.uses_library_encoder || file_.converts_hdf5) {
       RETURN_IF_ERROR(write_library_copy(path));
+      return is_copy_complete(path);
     }
-    return is_copy_complete(path);
+    const NamePredicate is_omitted = [this](const std::string& name) { return is_volatile(name); };
+    Result<bool> is_valid = write_hdf5_copy(file_, path, is_omitted);
+    if (is_valid && *is_valid) is_valid = is_copy_complete(path);
+    if (!is_valid || !*is_valid) return is_valid;
+    return has_equal_content(file_, source_, {file_.name, path}, is_omitted);
   }
 
  private:

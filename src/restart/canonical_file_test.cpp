@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "common/test_directory.h"
+#include "restart/copy_verification.h"
 #include "restart/file_comparison.h"
 #include "restart/state_validation.h"
 #include "restart/testing/test_files.h"
@@ -98,6 +99,26 @@ TEST_F(CanonicalFileTest, OnlyEarlierModelVersionsUseTheLibraryEncoder) {
   other.uses_library_encoder = false;
   EXPECT_EQ(read_canonical_content(other).find("hdf5="), std::string::npos);
   EXPECT_EQ(*compare_states({&file, 1}, {&other, 1}, {}), "");
+}
+
+TEST_F(CanonicalFileTest, VerificationFindsEachDifferenceOfACopy) {
+  const SeriesContent content{{1, 2}, {3, 4}, 5, {{"title", "a"}}, -1.0, NC_NETCDF4};
+  const LaunchFile file = write_series_file(get_path("a"), content);
+  const auto is_verified = [&](const std::function<void(SeriesContent&)>& change) {
+    SeriesContent other = content;
+    change(other);
+    return *has_equal_content(file, **NetcdfFile::open(file),
+                              write_series_file(get_path("b"), other),
+                              [](const std::string& name) { return name == "history"; });
+  };
+  EXPECT_TRUE(is_verified([](SeriesContent& other) { other.attributes["history"] = "now"; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.attributes["title"] = "b"; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.temperatures[1] += 1e-15; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.step_count = 6; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.fill_value = -2; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.times.pop_back(); }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.time_name = "date"; }));
+  EXPECT_FALSE(is_verified([](SeriesContent& other) { other.mode |= NC_CLASSIC_MODEL; }));
 }
 
 // HDF5 stores such a variable under another name than the dimension's.

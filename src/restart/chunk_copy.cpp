@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
+
 namespace parareal::restart {
 namespace {
 
@@ -30,6 +32,24 @@ bool copy_dataset(const Hdf5Handle& source, const Hdf5Handle& target) {
                return H5Dwrite_chunk(target.get(), H5P_DEFAULT, filter_mask, start, bytes.size(),
                                      bytes.data()) >= 0;
              });
+}
+
+// Of the dataset's extent, and of each chunk that a lookup finds.
+std::optional<Digest> compute_chunk_digest(const Hdf5Handle& dataset) {
+  Hdf5Shape extent{};
+  const int rank = H5Sget_simple_extent_dims(Hdf5Handle(H5Dget_space(dataset.get())).get(),
+                                             extent.data(), nullptr);
+  DigestBuilder builder;
+  builder.append(std::as_bytes(std::span(extent)));
+  const auto add_chunk = [&](const hsize_t* start, std::string_view bytes, uint32_t filter_mask) {
+    const std::array<uint64_t, 2> header{filter_mask, bytes.size()};
+    builder.append(std::as_bytes(std::span(start, rank)));
+    builder.append(std::as_bytes(std::span(header)));
+    builder.append(std::as_bytes(std::span(bytes)));
+    return true;
+  };
+  if (rank < 0 || !visit_stored_chunks(dataset, add_chunk)) return std::nullopt;
+  return builder.finish();
 }
 
 }  // namespace
@@ -93,6 +113,24 @@ ChunkCopyStatus copy_stored_chunks(const std::filesystem::path& source_path,
   return H5Fflush(target.get(), H5F_SCOPE_LOCAL) >= 0 && H5Fclose(target.release()) >= 0
              ? ChunkCopyStatus::kCopied
              : ChunkCopyStatus::kFailed;
+}
+
+std::optional<bool> has_equal_chunks(const std::filesystem::path& source_path,
+                                     const std::filesystem::path& target_path,
+                                     std::span<const std::string> variable_names) {
+  const Hdf5Handle source(H5Fopen(source_path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  const Hdf5Handle target(H5Fopen(target_path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  for (const std::string& name : variable_names) {
+    const Hdf5Handle source_dataset(open_variable(source, name));
+    const Hdf5Handle dataset(open_variable(target, name));
+    const htri_t is_compatible = has_equal_chunk_format(source_dataset, dataset);
+    if (is_compatible == 0) return false;
+    const std::optional<Digest> source_digest = compute_chunk_digest(source_dataset);
+    const std::optional<Digest> digest = compute_chunk_digest(dataset);
+    if (is_compatible < 0 || !source_digest || !digest) return std::nullopt;
+    if (*source_digest != *digest) return false;
+  }
+  return true;
 }
 
 }  // namespace parareal::restart

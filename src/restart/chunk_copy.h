@@ -48,4 +48,10 @@ enum class ChunkCopyStatus {
                                                  const std::filesystem::path& target_path,
                                                  std::span<const std::string> variable_names);
 
+// Whether `variable_names` have equal types, extents, filters and stored chunks in both files.
+// Returns nothing if a read fails. Requires the library's lock.
+std::optional<bool> has_equal_chunks(const std::filesystem::path& source_path,
+                                     const std::filesystem::path& target_path,
+                                     std::span<const std::string> variable_names);
+
 }  // namespace parareal::restart
