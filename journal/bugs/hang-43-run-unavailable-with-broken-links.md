@@ -18,14 +18,10 @@ No real group has that shape, so the refusal is safe but unnecessary. Settling n
 **Wrong guesses.** The broken links play no part. We then took it for [hang-15](hang-15-dead-holders-dropped.md), but a scripted
 restart of the same nodes, without the new disk, accepts submissions.
 
-A second cause showed in a domain of one node: its old and its new disk counted as two missing voters of one group.
+A second cause shows in a domain of one node: its old and its new disk count as two missing voters of one group.
 
-**Fix.** `Quorum` enumerates the domain sizes of the possible rosters, and checks each with its own group size. It counts missing voters by name.
+**Open: built and withdrawn.** c7932fa6 checked each possible roster with its own group size, and counted missing voters by name. It passed the scripted case for a domain of each size, the simulator, and a
+comparison with the real group of every roster of eight nodes. It was withdrawn because the quorum then accepts answers that it refuses today, and a 503 loses nothing. This is a choice, not an argument that no safe fix exists.
 
-**Why that is safe.** The condition on a group is unchanged; only groups that no roster has are dropped. `compute_margin` needs a lower bound on a roster's domain sizes, and its exact sizes are one.
-Every roster has the stable voters and some of the others, so its sizes are in the enumeration. No roster has two disks of one name.
-
-**Cost.** Up to 16 checks instead of one while a roster is unsettled. Beyond 16 combinations, which takes at least five unsettled nodes, the former bounds apply.
-
-**Tests.** A seed does not survive a change of the protocol, so `UnsettledDiskTest` scripts steps 1 and 2 for a domain of each size.
-`QuorumTest.OldDisksOfOneDomainOutvoteNoGroupOfAnUnsettledRoster` compares the rule with the real group of every roster, for every set of answers.
+**Test.** A seed does not survive a change of the protocol, so `FullRestartBeforeANewDiskHasSettledBlocksNoSubmission` scripts
+steps 1 and 2, without any broken link.

@@ -14,9 +14,9 @@ def test_four_of_seven_nodes_accept_submission():
 
 
 @known_issue("hang-37")
-def test_three_of_five_nodes_deny_unknown_run():
+def test_two_of_three_nodes_deny_unknown_run():
     run_disabled_simulator_test(
-        "RecordQuorumTest.DISABLED_ThreeOfFiveNodesDenyAnUnknownRun",
+        "RecordQuorumTest.DISABLED_BareMajorityDeniesAnUnknownRun",
         FAILURE_MESSAGE,
     )
 
@@ -33,5 +33,13 @@ def test_restart_in_uneven_domains_blocks_no_submission():
 def test_full_restart_with_three_absent_holders_tolerates_domain_loss():
     run_disabled_simulator_test(
         "RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss",
+        FAILURE_MESSAGE,
+    )
+
+
+@known_issue("hang-43")
+def test_full_restart_before_a_new_disk_has_settled_blocks_no_submission():
+    run_disabled_simulator_test(
+        "RecordQuorumTest.DISABLED_FullRestartBeforeANewDiskHasSettledBlocksNoSubmission",
         FAILURE_MESSAGE,
     )

@@ -31,9 +31,6 @@ class CreationQuorum {
   bool tolerates_old_disk() const {
     return std::ranges::all_of(quorums_, &Quorum::tolerates_old_disk);
   }
-  bool has_two_of_three_caught_up() const {
-    return quorums_.size() == 1 && quorums_[0].has_two_of_three_caught_up();
-  }
 
  private:
   pb::RunSummary summary_;

@@ -11,36 +11,11 @@
 namespace parareal {
 namespace {
 
-constexpr size_t kMaxShapeCount = 16;
-
 struct Domain {
   int stable_count = 0;
   // No roster has two disks of one name.
   std::set<std::string_view> unstable_names;
 };
-
-// The number of a roster's domains without a stable voter, and the sorted sizes of all its domains.
-using RosterShape = std::pair<int, DomainSizes>;
-
-// Returns those of all possible rosters, or none if there may be more than kMaxShapeCount.
-std::set<RosterShape> list_roster_shapes(const std::map<std::string_view, Domain>& domains) {
-  std::vector<RosterShape> shapes(1);
-  for (const auto& [name, domain] : domains) {
-    const size_t previous_count = shapes.size();
-    if (previous_count * (domain.unstable_names.size() + 1) > kMaxShapeCount) return {};
-    for (size_t index = 0; index < previous_count; ++index) {
-      for (int added_count = 1; added_count <= std::ssize(domain.unstable_names); ++added_count) {
-        RosterShape shape = shapes[index];
-        shape.first += domain.stable_count == 0;
-        shape.second.push_back(domain.stable_count + added_count);
-        shapes.push_back(std::move(shape));
-      }
-      if (domain.stable_count > 0) shapes[index].second.push_back(domain.stable_count);
-    }
-  }
-  for (auto& [unstable_domain_count, sizes] : shapes) std::ranges::sort(sizes);
-  return {shapes.begin(), shapes.end()};
-}
 
 std::vector<Quorum::Voter> make_holder_voters(const pb::RunSummary& summary) {
   std::vector<Quorum::Voter> voters;
@@ -71,19 +46,6 @@ Quorum::Quorum(const Membership& membership, std::vector<Voter> voters, QuorumOp
   for (Voter& voter : voters_) {
     voter.has_stable_domain = domains[voter.failure_domain].stable_count > 0;
   }
-  const auto add_bounds = [&](int unstable_domain_count, const DomainSizes& min_sizes,
-                              const DomainSizes& max_sizes) {
-    const DomainSizes single_nodes(min_sizes.size(), 1);
-    bounds_.push_back(
-        {unstable_domain_count, min_sizes,
-         choose_group_size(options.includes_version_1_groups ? single_nodes : min_sizes,
-                           options.limits),
-         choose_group_size(max_sizes, options.limits)});
-  };
-  for (const auto& [count, sizes] : list_roster_shapes(domains)) add_bounds(count, sizes, sizes);
-  if (!bounds_.empty()) return;
-
-  // These bounds also combine one roster's group size with another's domains, and so need more.
   DomainSizes min_sizes;
   DomainSizes max_sizes;
   DomainSizes unstable_sizes;
@@ -94,7 +56,12 @@ Quorum::Quorum(const Membership& membership, std::vector<Voter> voters, QuorumOp
   }
   std::ranges::sort(unstable_sizes, std::greater());
   for (int count = 0;; ++count) {
-    add_bounds(count, min_sizes, max_sizes);
+    const DomainSizes single_nodes(min_sizes.size(), 1);
+    bounds_.push_back(
+        {min_sizes,
+         choose_group_size(options.includes_version_1_groups ? single_nodes : min_sizes,
+                           options.limits),
+         choose_group_size(max_sizes, options.limits)});
     if (count == std::ssize(unstable_sizes) || count == options.limits.max_size) break;
     min_sizes.push_back(1);
     max_sizes.push_back(unstable_sizes[count]);
@@ -135,12 +102,6 @@ void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up, bool k
   }
 }
 
-bool Quorum::has_two_of_three_caught_up() const {
-  return voters_.size() == 3 && std::ranges::all_of(voters_, &Voter::is_stable) &&
-         bounds_.size() == 1 && bounds_[0].min_group_size == 3 && bounds_[0].max_group_size == 3 &&
-         std::ranges::count_if(voters_, has_caught_up_answer) >= 2;
-}
-
 bool Quorum::covers_all_groups(Purpose purpose) const {
   if (std::ranges::all_of(voters_, [&](const Voter& voter) {
         return voter.has_answered || membership_->is_retired(voter.node);
@@ -148,7 +109,8 @@ bool Quorum::covers_all_groups(Purpose purpose) const {
     return true;
   }
   const std::vector<std::set<const Voter*>> old_disk_sets = list_old_disk_sets();
-  for (const RosterBounds& bounds : bounds_) {
+  for (int count = 0; count < std::ssize(bounds_); ++count) {
+    const RosterBounds& bounds = bounds_[count];
     for (int size = std::max(bounds.min_group_size, 1); size <= bounds.max_group_size; ++size) {
       // Other groups create a run only with a margin of 2, or 3 if their size is odd.
       const bool has_spare_vote =
@@ -157,16 +119,16 @@ bool Quorum::covers_all_groups(Purpose purpose) const {
       // group that could not tolerate a loss otherwise.
       const bool may_share_one_voter =
           has_spare_vote || (purpose != Purpose::kDenial && size <= kMaxSmallGroupSize);
-      if (compute_margin(bounds, size, has_usable_answer) < (has_spare_vote ? 1 : 2) &&
+      if (compute_margin(count, size, has_usable_answer) < (has_spare_vote ? 1 : 2) &&
           !(may_share_one_voter &&
-            compute_margin(bounds, size, has_caught_up_answer) >= (has_spare_vote ? -1 : 1))) {
+            compute_margin(count, size, has_caught_up_answer) >= (has_spare_vote ? -1 : 1))) {
         return false;
       }
       for (const std::set<const Voter*>& old_disks : old_disk_sets) {
         const auto is_reliable = [&](const Voter& voter) {
           return has_usable_answer(voter) && !old_disks.contains(&voter);
         };
-        if (compute_margin(bounds, size, is_reliable) < (has_spare_vote ? -1 : 0)) return false;
+        if (compute_margin(count, size, is_reliable) < (has_spare_vote ? -1 : 0)) return false;
       }
     }
   }
@@ -190,29 +152,28 @@ std::vector<std::set<const Quorum::Voter*>> Quorum::list_old_disk_sets() const {
   return sets;
 }
 
-int Quorum::compute_margin(const RosterBounds& bounds, int group_size,
+int Quorum::compute_margin(int unstable_domain_count, int group_size,
                            const std::function<bool(const Voter&)>& is_counted) const {
-  // A node's old and new disks are never in one group.
-  std::map<std::string_view, std::set<std::string_view>> missing_names_by_domain;
+  std::map<std::string_view, int> missing_counts_by_domain;
   std::set<std::string_view> missing_names;
   std::set<std::string_view> stable_domains;
   std::set<std::string_view> unstable_domains;
   for (const Voter& voter : voters_) {
     if (is_counted(voter) || voter.min_index >= group_size) continue;
     missing_names.insert(voter.node.name());
-    missing_names_by_domain[voter.failure_domain].insert(voter.node.name());
+    ++missing_counts_by_domain[voter.failure_domain];
     (voter.has_stable_domain ? stable_domains : unstable_domains).insert(voter.failure_domain);
   }
   const int lost_domain_count =
       static_cast<int>(stable_domains.size()) +
-      std::min(static_cast<int>(unstable_domains.size()), bounds.unstable_domain_count);
-  const DomainSizes& sizes = bounds.min_domain_sizes;
+      std::min(static_cast<int>(unstable_domains.size()), unstable_domain_count);
+  const DomainSizes& sizes = bounds_[unstable_domain_count].min_domain_sizes;
   const int domain_count = static_cast<int>(sizes.size());
   // However many voters a domain has, a group has only its share of them.
   const int max_share = group_size - count_surviving_members(sizes, group_size, 1);
   int missing_count = 0;
-  for (const auto& [domain, names] : missing_names_by_domain) {
-    missing_count += std::min(static_cast<int>(names.size()), max_share);
+  for (const auto& [domain, count] : missing_counts_by_domain) {
+    missing_count += std::min(count, max_share);
   }
   missing_count = std::min(missing_count, static_cast<int>(missing_names.size()));
   const int answer_count = std::max(group_size - missing_count,

@@ -50,9 +50,6 @@ class Quorum {
   bool is_met() const { return covers_all_groups(Purpose::kCreation); }
   // As is_met, but every majority must contain two answering voters, even in a small group.
   bool tolerates_old_disk() const { return covers_all_groups(Purpose::kDenial); }
-  // Whether the only group has three voters, of which two have answered and caught up. A catch-up
-  // there has heard both others, so neither has forgotten an acknowledged run.
-  bool has_two_of_three_caught_up() const;
   // Whether an answering voter remembers each creation that is_met has allowed. That takes fewer
   // answers than is_met, since two such sets need not intersect each other.
   bool covers_creations() const { return covers_all_groups(Purpose::kListing); }
@@ -60,9 +57,8 @@ class Quorum {
  private:
   enum class Purpose { kCreation, kDenial, kListing };
 
-  // Bounds on some of the possible rosters.
+  // Bounds on the rosters that have a given number of domains without a stable voter.
   struct RosterBounds {
-    int unstable_domain_count;  // Of their domains without a stable voter.
     DomainSizes min_domain_sizes;
     int min_group_size;
     int max_group_size;
@@ -72,13 +68,12 @@ class Quorum {
   // The sets of voters that may have forgotten their votes together, except those of one voter.
   std::vector<std::set<const Voter*>> list_old_disk_sets() const;
   // A lower bound on the size of such a group minus twice the number of its missing voters.
-  int compute_margin(const RosterBounds& bounds, int group_size,
+  int compute_margin(int unstable_domain_count, int group_size,
                      const std::function<bool(const Voter&)>& is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;
-  // Each possible roster is within one of them. The first has only the stable voters as its
-  // minimum.
+  // Indexed by the number of domains without a stable voter.
   std::vector<RosterBounds> bounds_;
 };
 

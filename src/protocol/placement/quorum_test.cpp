@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 #include <random>
 
 #include "protocol/context/test_cluster.h"
@@ -121,52 +120,6 @@ TEST(QuorumTest, SilentVotersAndTheRestartedOnesOfOneDomainAreNoMajority) {
       EXPECT_EQ(quorum.is_met(),
                 2 * (silent_count + std::ranges::max(answer_counts)) <= group.holders_size())
           << domain_count << " " << answer_mask;
-    }
-  }
-}
-
-// No voter has caught up, and an unstable one may also have a former disk, which is silent.
-TEST(QuorumTest, OldDisksOfOneDomainOutvoteNoGroupOfAnUnsettledRoster) {
-  std::minstd_rand generator(1);
-  for (int trial_index = 0; trial_index < 200; ++trial_index) {
-    TestCluster test(1, 1);
-    for (int index = 1; index < kNodeCount; ++index)
-      test.add_node(index, fmt::format("domain{}", generator() % (3 + trial_index % 4)));
-    const Membership& membership = test.context.membership;
-    unsigned stable_mask = 0;
-    unsigned replaced_mask = 0;
-    std::map<std::string, unsigned> masks_by_domain;
-    std::vector<Quorum::Voter> voters;
-    for (const pb::Member* member : membership.get_roster()) {
-      const unsigned bit = get_node_bit(member->name());
-      const std::string& domain = member->process().failure_domain();
-      masks_by_domain[domain] |= bit;
-      const auto kind = generator() % 8;
-      voters.push_back({make_reference(*member), domain, /*is_stable=*/kind > 1});
-      if (kind > 1) stable_mask |= bit;
-      if (kind != 0) continue;
-      replaced_mask |= bit;
-      voters.emplace_back(voters.back()).node.set_disk_id(100);
-    }
-    const std::string run_id = std::to_string(trial_index);
-    Quorum empty_quorum(membership, voters);
-    if (trial_index % 2 == 0) empty_quorum.select_voters(run_id);
-    const std::set<unsigned> groups = enumerate_groups(membership, run_id, stable_mask, {});
-
-    for (unsigned answer_mask = 0; answer_mask <= kAllNodes; ++answer_mask) {
-      Quorum quorum = empty_quorum;
-      for (const pb::Member* member : membership.get_roster()) {
-        if ((answer_mask & get_node_bit(member->name())) != 0)
-          quorum.add_answer(make_reference(*member), /*is_caught_up=*/false);
-      }
-      if (!quorum.is_met()) continue;
-      const unsigned voter_mask = answer_mask & ~replaced_mask;
-      ASSERT_GE(compute_worst_margin(groups, voter_mask), 2) << trial_index << " " << answer_mask;
-      if (std::ranges::all_of(quorum.get_voters(), &Quorum::Voter::has_answered)) continue;
-      for (const auto& [domain, domain_mask] : masks_by_domain) {
-        ASSERT_GE(compute_worst_margin(groups, voter_mask & ~domain_mask), 0)
-            << trial_index << " " << answer_mask << " " << domain;
-      }
     }
   }
 }

@@ -153,10 +153,11 @@ class Search : public std::enable_shared_from_this<Search> {
     }
     if (reply && !reply->run_information().has_other_roster()) add_denial(*reply);
     // A majority has accepted each acknowledged run, and one of them may have an old disk now.
-    if (denials_.tolerates_old_disk()) return handle_denial_quorum();
-    if (--pending_count_ > 0) return;
-    if (is_asking_group_ && denials_.has_two_of_three_caught_up()) return handle_denial_quorum();
-    handler_(make_unavailable_response(context_.membership, summary_));
+    if (denials_.tolerates_old_disk()) {
+      handle_denial_quorum();
+    } else if (--pending_count_ == 0) {
+      handler_(make_unavailable_response(context_.membership, summary_));
+    }
   }
 
   void add_denial(const pb::Envelope& reply) {

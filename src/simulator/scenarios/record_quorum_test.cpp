@@ -431,7 +431,7 @@ TEST_F(RecordQuorumTest, OldDisksForgetNoCreationAfterAFullRestartWithThreeAbsen
   EXPECT_TRUE(is_retryable(submit_run(2)));
 }
 
-// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
+// tests/known_issues/test_creation_quorum.py runs the next five tests, and expects them to fail.
 TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss) {
   form_cluster(15, 3);
   restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
@@ -448,9 +448,9 @@ TEST_F(RecordQuorumTest, DISABLED_BareMajorityOfALargeOddGroupAcceptsASubmission
   EXPECT_TRUE(submit_run(0).has_run()) << "the request awaits absent nodes";
 }
 
-TEST_F(RecordQuorumTest, DISABLED_ThreeOfFiveNodesDenyAnUnknownRun) {
-  form_cluster(5, 5);
-  crash_nodes({3, 4});
+TEST_F(RecordQuorumTest, DISABLED_BareMajorityDeniesAnUnknownRun) {
+  form_cluster(3, 3);
+  crash_nodes({2});
   run_for(20s);
   EXPECT_FALSE(is_retryable(get_run(0))) << "the request awaits absent nodes";
 }
@@ -469,31 +469,17 @@ TEST_F(RecordQuorumTest, DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoS
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
 
-TEST_F(RecordQuorumTest, TwoOfThreeNodesDenyAnUnknownRunUnlessOneHasRestarted) {
-  form_cluster(3, 3);
-  crash_nodes({2});
-  run_for(20s);
-  EXPECT_TRUE(has_error(get_run(0), ErrorCode::kNotFound));
-  crash_nodes({1});
-  start_nodes({1});
-  run_for(20s);
-  EXPECT_TRUE(is_retryable(get_run(0)));
-}
-
-// The parameter is the node that gets a new disk: one in a domain of 3, 2 and 1 nodes.
-class UnsettledDiskTest : public RecordQuorumTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(UnevenDomains, UnsettledDiskTest, testing::Values(0, 2, 4));
-
-TEST_P(UnsettledDiskTest, FullRestartWithoutItsNodeBlocksNoSubmission) {
+TEST_F(RecordQuorumTest, DISABLED_FullRestartBeforeANewDiskHasSettledBlocksNoSubmission) {
   for (const char* domain : {"domain0", "domain0", "domain1"}) {
     cluster_.add_node({.failure_domain = domain});
   }
   form_cluster(4, 4);
   crash_nodes({0, 1, 2, 3, 4});
-  scenario_.get_node(GetParam()).get_disk() = {};
-  start_nodes({GetParam()});
+  scenario_.get_node(2).get_disk() = {};
+  start_nodes({2});
   run_for(20s);
-  restart_all_nodes({GetParam()});
+  crash_nodes({2, 5, 6});
+  start_nodes({0, 1, 3, 4, 5, 6});
   run_for(20s);
   EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
