@@ -316,3 +316,32 @@ def test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land(
     for states in (solve_both_jobs("water_zero"), solve_both_jobs("island_zero", missing_value=[])):
         assert isinstance(states[0], bytes), states[0]
         assert states[0] == states[1]
+
+
+def test_truncated_zero_pattern_does_not_stand_for_all_land(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """Scattered zeros fill the pattern before the land in the north, which has values."""
+    axes = {"lat": np.arange(0.125, 60, 0.25), "lon": np.arange(0.125, 160, 0.25)}
+    y, x = np.meshgrid(*axes.values(), indexing="ij")
+    generator = np.random.default_rng(0)
+    is_island = (x == 50.125) & (y == 2.125)
+    is_zero = is_island | (generator.random(x.shape) < 0.012) & (y < 45)
+    dataset = make_dataset(10, **axes)
+    for name, values, units in (
+        ("floor", np.where(is_island | (y > 50), np.nan, 60), "m"),
+        ("flux", np.where(is_zero, 0, generator.uniform(50, 200, x.shape)), "W/m2"),
+    ):
+        dataset[name] = (("lat", "lon"), values, {"units": units, "positive": "down"})
+    dataset.to_netcdf(tmp_path / "input.nc")
+
+    def write_job(model: Table) -> Path:
+        (tmp_path / "job.toml").write_text(format_toml({"steps": 1, "slices": 1, "model": model}))
+        return tmp_path / "job.toml"
+
+    region = {"longitude": [0, 160], "latitude": [0, 60], "resolution_degrees": 0.5}
+    for name, input_name in (("floor", "bathymetry"), ("flux", "surface_heat_flux")):
+        job_path = write_job({"region": region, "inputs": {input_name: make_input(name)}})
+        cluster.run("input", "import", job_path, "--name", f"wide-{name}")
+    inputs = {"data_set": ["wide-floor", "wide-flux"]}
+    cluster.run("inputs", write_job({"dt_s": 1, "inputs": inputs}))

@@ -35,6 +35,7 @@ ZeroPattern ZeroPattern::parse_description(const json& description, size_t point
                            std::min(run[0].get<size_t>(), point_count - pattern.points_.size()),
                            Point{run[1].get<float>(), run[2].get<float>()});
   }
+  pattern.points_.resize(point_count, {.valid_fraction = 1, .zero_fraction = 0});
   return pattern;
 }
 

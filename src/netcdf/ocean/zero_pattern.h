@@ -16,8 +16,8 @@ class ZeroPattern {
   ZeroPattern(const RegriddedField& masked, const RegriddedField& unmasked, size_t offset,
               size_t point_count);
 
-  // Ignores the rest of `description` from its first invalid element, or after `point_count`
-  // points.
+  // Returns `point_count` points. Those that `description` does not cover have values, but no
+  // zeros.
   static ZeroPattern parse_description(const nlohmann::json& description, size_t point_count);
   // A run-length encoding of limited size, so it may cover only the first points.
   nlohmann::json format_description() const;
