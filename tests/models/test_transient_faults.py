@@ -68,7 +68,8 @@ def test_fault_in_every_worker_does_not_change_the_outcome(
 def test_coarse_solver_that_always_rejects_does_not_cost_a_worker_per_solve(
     start_cluster, model_directory, model_environment
 ):
-    write_faulty_model(model_directory, "call", coarse_body="1 / 0")
+    # No further process fits into the budget of a sample's repetition, which would start up to 7.
+    write_faulty_model(model_directory, "call", coarse_body="1 / 0", creation_time_s=0.5)
     cluster = start_cluster(2, "--solve-slots", 1, environment=model_environment)
     cluster.wait_for_state(cluster.submit_by_http(JOB | {"steps": 6400, "slices": 64}), "complete")
     assert count_model_starts(model_directory) < 16

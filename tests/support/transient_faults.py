@@ -44,14 +44,16 @@ NAN_SCREENING_BODY = (
 )
 
 
-def write_faulty_model(model_directory, scope, step_body="pass", coarse_body="pass"):
+def write_faulty_model(
+    model_directory, scope, step_body="pass", coarse_body="pass", creation_time_s=0
+):
     """`scope` is what one fault affects: "call", "instance" or "all instances"."""
     fault_directory = model_directory.parent / "faults"
     fault_directory.mkdir()
     write_slab_python_model(
         model_directory,
         step_body,
-        "initialize_model(self)",
+        f"initialize_model(self); time.sleep({creation_time_s})",
         f'SCOPE = {scope!r}; FAULT_DIRECTORY = pathlib.Path("{fault_directory}"){HEADER}',
         MEMBERS.replace("COARSE_BODY", coarse_body),
     )
