@@ -19,7 +19,7 @@ so a path without it counts as of 0.5.0. The MITgcm and ROMS recipes of that rel
 
 **Cost.** A model with a pattern such as `RESTART/*` needs that key once, even if it rewrites all files.
 
-**Still open** with that key, and over HTTP, where the nodes do not apply the client's rule. The file itself cannot be restored: its bytes are in no saved state if thinning has released that slice, and a path has only one slice.
+**Still open** with that key, over HTTP, and for a continuation that was submitted before the upgrade: the nodes do not apply the client's rule, and moving it there was not tried. The file itself cannot be restored: its bytes are in no saved state if thinning has released that slice, and a path has only one slice.
 Only a repetition of the whole chain would give them, which is the same as submitting it again.
 
 **Test.** `test_slice_that_may_lack_a_dropped_file_needs_a_declaration`, and the expected failure in `tests/known_issues/test_unchecked_assumptions.py`.

@@ -18,8 +18,7 @@ def test_lost_slice_is_recomputed_by_one_launch(
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=UNISOLATED_ENVIRONMENT)
     log_path = tmp_path / "launches"
     script = f"echo $2 > restart_$2; echo $1-$2 >> {log_path}"
-    keys = {"state": ["restart_{{end_step}}"], "check_every_restart": False}
-    run_id = cluster.complete_run(write_job(tmp_path, script, {}, 12, 6, **keys))
+    run_id = cluster.complete_run(write_job(tmp_path, script, {}, 12, 6, state=["restart_*"]))
     digests = [cluster.list_slices(run_id)[index]["sha256"] for index in (0, 4)]
     cluster.stop_nodes()
     log_path.write_text("")
@@ -40,7 +39,7 @@ def test_fetched_slice_with_a_disproved_bound_needs_a_new_chain(
     script = f"read value < {value_path}; echo $2 $value > restart.txt\n"
     script += "[ $1 -lt 8 -o $value != 1 ] || sleep 600"
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=UNISOLATED_ENVIRONMENT)
-    run_id = cluster.submit(write_job(tmp_path, script, {}, 12, 6))
+    run_id = cluster.submit(write_job(tmp_path, script, {}, 12, 6, check_every_restart=False))
     cluster.wait_for_slices(run_id, 4)
     cluster.run("hold", run_id)
     digest = cluster.list_slices(run_id)[3]["sha256"]
