@@ -28,7 +28,8 @@ TEST(DeliveryServiceTest, ReportsAnErrorWhileAnAncestorIsUnavailable) {
     pb::ClientResponse response;
     if (request.has_list_deliveries()) *response.add_runs() = run;
     if (request.get_run().run_id() == "second") *response.mutable_run() = run;
-    if (request.get_run().run_id() == "first" && !is_ancestor_available) {
+    if ((request.get_run().run_id() == "first" || request.has_confirm_bounds()) &&
+        !is_ancestor_available) {
       response.set_error_code(static_cast<int>(ErrorCode::kUnavailable));
       response.set_error_message("no majority");
     }
