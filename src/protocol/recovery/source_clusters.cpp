@@ -21,14 +21,21 @@ std::vector<SourceCluster> list_source_clusters(
     const std::vector<const pb::NodeInventory*>& inventories) {
   // A damaged directory may have its cluster's ID without the ancestors.
   std::map<ClusterId, std::set<ClusterId>> ancestor_ids_by_id;
-  bool is_restore = true;
   for (const pb::NodeInventory* inventory : inventories) {
-    const pb::DirectoryInventory& own = inventory->directories(0);
-    is_restore &= own.is_backup() || !has_cluster_data(own);
     for (const pb::DirectoryInventory& directory : inventory->directories()) {
       for (const ClusterId ancestor_id : directory.cluster().ancestor_ids())
         ancestor_ids_by_id[directory.cluster().id()].insert(ancestor_id);
     }
+  }
+  const auto get_source_id = [&](const pb::DirectoryInventory& directory) {
+    const ClusterId id = directory.cluster().id();
+    return ancestor_ids_by_id.contains(id) ? id : 0;
+  };
+  // An interrupted restore has already moved some of its members to another cluster.
+  std::set<ClusterId> unrestored_ids;
+  for (const pb::NodeInventory* inventory : inventories) {
+    const pb::DirectoryInventory& own = inventory->directories(0);
+    if (!own.is_backup() && has_cluster_data(own)) unrestored_ids.insert(get_source_id(own));
   }
   // A restored cluster differs from its merged original even before it has an ID of its own.
   std::map<std::pair<ClusterId, bool>, SourceCluster> clusters_by_key;
@@ -36,11 +43,10 @@ std::vector<SourceCluster> list_source_clusters(
     for (const pb::DirectoryInventory& directory : inventory->directories()) {
       const bool is_member =
           &directory == &inventory->directories(0) && has_cluster_data(directory);
-      const auto ancestor_ids = ancestor_ids_by_id.find(directory.cluster().id());
-      const ClusterId id = ancestor_ids == ancestor_ids_by_id.end() ? 0 : ancestor_ids->first;
-      SourceCluster& cluster = clusters_by_key[{id, is_restore && is_member}];
+      const ClusterId id = get_source_id(directory);
+      SourceCluster& cluster = clusters_by_key[{id, is_member && !unrestored_ids.contains(id)}];
       cluster.id = id;
-      if (id != 0) cluster.ancestor_ids = ancestor_ids->second;
+      if (id != 0) cluster.ancestor_ids = ancestor_ids_by_id.at(id);
       cluster.has_members |= is_member;
       cluster.directories.push_back(&directory);
     }
