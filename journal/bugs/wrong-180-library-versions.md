@@ -7,7 +7,7 @@
 **Cause.** The node's libraries write the copy, and they are no part of the problem.
 
 **Fix.** A problem with the model version `command-3` gets its copy from `Hdf5Encoder`, which writes the file format itself. The library only reads the source's objects and stored chunks.
-The copy has HDF5 1.8's structures: compact links and attributes, a fractal heap if an attribute exceeds 64 KiB, version 1 B-trees of chunks, and a constant `_NCProperties`.
+The copy has HDF5 1.8's structures: fractal heaps for more than 8 links or attributes, or for one above 64 KiB, version 1 B-trees of chunks, and a constant `_NCProperties`.
 It keeps the attributes that NetCDF hides, so it needs no knowledge of NetCDF's conventions. Classic files have one specified layout, and are copied as before.
 
 The copy replaces the model's only file, so it is first read back through both libraries. Its dimensions, variables, fill values, attributes, and values or stored chunks must equal the source's. Otherwise the file stays as written.

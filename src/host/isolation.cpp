@@ -251,6 +251,7 @@ std::filesystem::path get_visible_model_directory(const ModelImage& image) {
 }
 
 Result<void> check_isolation(pb::Isolation isolation) {
+  RETURN_IF_ERROR(host::choose_stack_size_bytes({}));
   if (isolation == pb::ISOLATION_NONE) return {};
   host::HostCommand command{host::list_sandbox_arguments(), {}};
   host::append_arguments(command.arguments, {"--ro-bind", "/", "/"});

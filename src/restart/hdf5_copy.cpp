@@ -59,7 +59,7 @@ class Hdf5Copier {
           copy_attributes(source, /*is_root=*/object.path.empty());
       RETURN_IF_ERROR(attributes);
       RETURN_IF_ERROR(
-          check_support(attributes->size() <= UINT16_MAX &&
+          check_support(attributes->size() <= kMaxEntryCount &&
                         std::ranges::all_of(object.messages, [](const HeaderMessage& message) {
                           return message.body.size() <= kMaxMessageSizeBytes;
                         })));
@@ -103,29 +103,15 @@ class Hdf5Copier {
     RETURN_IF_ERROR(check_call(H5Literate(object.get(), H5_INDEX_NAME, H5_ITER_INC, nullptr,
                                           append_entry<H5L_info_t>, &links)));
     std::ranges::stable_sort(links, {}, &NamedEntry::creation_index);
-    constexpr uint64_t kIndexesCreationOrder = 3;
-    std::vector<HeaderMessage> messages = {
-        {MessageType::kLinkInfo, encode_fields({{0, 1},
-                                                {kIndexesCreationOrder, 1},
-                                                {links.size(), 8},
-                                                {kUndefinedAddress, 8},
-                                                {kUndefinedAddress, 8},
-                                                {kUndefinedAddress, 8}})},
-        {MessageType::kGroupInfo, encode_fields({{0, 2}})}};
-    for (uint64_t creation_index = 0; const NamedEntry& link : links) {
+    RETURN_IF_ERROR(check_support(links.size() <= kMaxEntryCount));
+    std::vector<EncodedLink> encoded_links;
+    for (const NamedEntry& link : links) {
+      RETURN_IF_ERROR(check_support(link.name.size() <= kMaxMessageSizeBytes));
       const Result<uint64_t> target_address = add_object(path + "/" + link.name);
       RETURN_IF_ERROR(target_address);
-      // It has a creation order, a character set, and a length of two bytes.
-      constexpr uint64_t kLinkFlags = 0x15;
-      messages.push_back(
-          {MessageType::kLink, encode_fields({{1, 1},
-                                              {kLinkFlags, 1},
-                                              {creation_index++, 8},
-                                              {static_cast<uint64_t>(link.character_set), 1},
-                                              {link.name.size(), 2}}) +
-                                   link.name + encode_fields({{*target_address, 8}})});
+      encoded_links.push_back({link.name, link.character_set, *target_address});
     }
-    objects_[object_index].messages = std::move(messages);
+    objects_[object_index].messages = encoder_.write_links(encoded_links);
     return address;
   }
 

@@ -6,7 +6,6 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <tuple>
 
 namespace parareal::restart {
 namespace {
@@ -17,6 +16,18 @@ constexpr size_t kObjectHeaderSizeBytes = 33;
 constexpr size_t kMinCollectionSizeBytes = 4096;
 constexpr size_t kHeapHeaderSizeBytes = 16;  // Of a collection, and of each object in it.
 constexpr size_t kChunkIndexFanOut = 64;     // The format's default.
+// The library's limit for the links, or the attributes, in a header. It takes cubic time to change
+// a header with many more.
+constexpr size_t kMaxCompactEntryCount = 8;
+constexpr size_t kAttributeOffsetSizeBytes = 5;  // In their fractal heap.
+constexpr size_t kLinkOffsetSizeBytes = 4;
+constexpr size_t kHeapLengthSizeBytes = 2;
+
+// The types of version 2 B-trees.
+constexpr int kHugeObjectIndex = 1;
+constexpr int kLinkNameIndex = 5;
+constexpr int kLinkOrderIndex = 6;
+constexpr int kAttributeNameIndex = 8;
 
 // Jenkins's lookup3, which the format specifies for checksums and for the hashes of names.
 uint32_t compute_checksum(std::string_view bytes) {
@@ -63,6 +74,42 @@ std::string encode_attribute(const EncodedAttribute& attribute) {
                         {attribute.dataspace.size(), 2},
                         {static_cast<uint64_t>(attribute.name_character_set), 1}}) +
          attribute.name + '\0' + attribute.datatype + attribute.dataspace + attribute.values;
+}
+
+std::string encode_link(const EncodedLink& link, size_t creation_index) {
+  // It has a creation order, a character set, and a length of two bytes.
+  constexpr uint64_t kLinkFlags = 0x15;
+  return encode_fields({{1, 1},  // The version.
+                        {kLinkFlags, 1},
+                        {creation_index, 8},
+                        {static_cast<uint64_t>(link.name_character_set), 1},
+                        {link.name.size(), 2}}) +
+         link.name + encode_fields({{link.address, 8}});
+}
+
+bool fits_into_header(std::span<const std::string> bodies) {
+  return bodies.size() <= kMaxCompactEntryCount &&
+         std::ranges::all_of(
+             bodies, [](const std::string& body) { return body.size() <= kMaxMessageSizeBytes; });
+}
+
+// Of the object at `index` in write_fractal_heap.
+std::string encode_heap_id(size_t index, size_t offset_size_bytes) {
+  constexpr uint64_t kHugeObjectIdType = 0x10;
+  return encode_fields(
+      {{kHugeObjectIdType, 1}, {index + 1, offset_size_bytes + kHeapLengthSizeBytes}});
+}
+
+// Returns the hash and the index of each entry, in the order of an index of names.
+template <typename Entry>
+std::vector<std::pair<uint32_t, size_t>> sort_by_hash(std::span<const Entry> entries) {
+  std::vector<std::pair<uint32_t, size_t>> hashes(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index)
+    hashes[index] = {compute_checksum(entries[index].name), index};
+  std::ranges::sort(hashes, {}, [&](const std::pair<uint32_t, size_t>& hash) {
+    return std::pair<uint32_t, std::string_view>(hash.first, entries[hash.second].name);
+  });
+  return hashes;
 }
 
 std::string encode_chunk_key(const StoredChunk& chunk, uint64_t value_offset_bytes) {
@@ -183,53 +230,71 @@ uint64_t Hdf5Encoder::write_record_index(int record_type, std::span<const std::s
                                                      {records.size(), 8}})));
 }
 
-// Each attribute is a "huge" object of the heap, which thus needs no blocks.
-std::string Hdf5Encoder::write_dense_attributes(std::span<const EncodedAttribute> attributes) {
-  constexpr int kHugeObjectRecordType = 1;
-  constexpr int kAttributeNameRecordType = 8;
-  constexpr uint64_t kHugeObjectIdType = 0x10;
-  std::vector<std::string> object_records;
-  std::vector<std::tuple<uint32_t, std::string, size_t>> hashed_names;
+// All objects are "huge" ones, so the heap needs no blocks.
+uint64_t Hdf5Encoder::write_fractal_heap(std::span<const std::string> objects,
+                                         size_t offset_size_bytes) {
+  std::vector<std::string> records(objects.size());
   const uint64_t first_address = end_address_;
-  for (size_t index = 0; index < attributes.size(); ++index) {
-    const std::string body = encode_attribute(attributes[index]);
-    object_records.push_back(
-        encode_fields({{append_bytes(body), 8}, {body.size(), 8}, {index + 1, 8}}));
-    hashed_names.emplace_back(compute_checksum(attributes[index].name), attributes[index].name,
-                              index);
+  for (size_t index = 0; index < objects.size(); ++index) {
+    records[index] = encode_fields(
+        {{append_bytes(objects[index]), 8}, {objects[index].size(), 8}, {index + 1, 8}});
   }
   const uint64_t total_size_bytes = end_address_ - first_address;
-  std::ranges::sort(hashed_names);
-  std::vector<std::string> name_records;
-  name_records.reserve(hashed_names.size());
-  for (const auto& [hash, name, index] : hashed_names) {
-    name_records.push_back(
-        encode_fields({{kHugeObjectIdType, 1}, {index + 1, 7}, {0, 1}, {index, 4}, {hash, 4}}));
+  const uint64_t object_index_address = write_record_index(kHugeObjectIndex, records);
+  // The parameters of blocks apply to the objects that the library adds.
+  const std::string heap =
+      "FRHP" +
+      encode_fields({{0, 1},                                             // The version.
+                     {1 + offset_size_bytes + kHeapLengthSizeBytes, 2},  // The size of an ID.
+                     {0, 2},                                             // The size of the filters.
+                     {2, 1},                                             // Blocks have checksums.
+                     {4096, 4},  // The maximum size of an object in a block.
+                     {objects.size(), 8},
+                     {object_index_address, 8},
+                     {0, 8},  // The free space, and its manager.
+                     {kUndefinedAddress, 8}}) +
+      std::string(32, '\0') +  // The statistics of blocks.
+      encode_fields({{total_size_bytes, 8}, {objects.size(), 8}}) +
+      std::string(16, '\0') +                     // The statistics of "tiny" objects.
+      encode_fields({{4, 2},                      // The width of the doubling table.
+                     {1024, 8},                   // The size of the first block.
+                     {65536, 8},                  // The maximum size of a block.
+                     {8 * offset_size_bytes, 2},  // The bits of an offset.
+                     {1, 2},                      // The initial rows of the root.
+                     {kUndefinedAddress, 8},
+                     {0, 2}});
+  return append_bytes(append_checksum(heap));
+}
+
+std::vector<HeaderMessage> Hdf5Encoder::write_links(std::span<const EncodedLink> links) {
+  std::vector<std::string> bodies(links.size());
+  for (size_t index = 0; index < links.size(); ++index)
+    bodies[index] = encode_link(links[index], index);
+  constexpr uint64_t kIndexesCreationOrder = 3;
+  const std::string prefix = encode_fields({{0, 1}, {kIndexesCreationOrder, 1}, {links.size(), 8}});
+  std::vector<HeaderMessage> messages = {{MessageType::kGroupInfo, encode_fields({{0, 2}})}};
+  if (fits_into_header(bodies)) {
+    messages.push_back({MessageType::kLinkInfo, prefix + encode_fields({{kUndefinedAddress, 8},
+                                                                        {kUndefinedAddress, 8},
+                                                                        {kUndefinedAddress, 8}})});
+    for (const std::string& body : bodies) messages.push_back({MessageType::kLink, body});
+    return messages;
   }
-  const uint64_t object_index_address = write_record_index(kHugeObjectRecordType, object_records);
-  // The parameters are those of the library's heaps of attributes.
-  const std::string heap = "FRHP" +
-                           encode_fields({{0, 1},     // The version.
-                                          {8, 2},     // The size of an ID.
-                                          {0, 2},     // The size of the filters.
-                                          {2, 1},     // Blocks have checksums.
-                                          {4096, 4},  // The maximum size of an object in a block.
-                                          {attributes.size(), 8},
-                                          {object_index_address, 8},
-                                          {0, 8},  // The free space, and its manager.
-                                          {kUndefinedAddress, 8}}) +
-                           std::string(32, '\0') +  // The statistics of blocks.
-                           encode_fields({{total_size_bytes, 8}, {attributes.size(), 8}}) +
-                           std::string(16, '\0') +     // The statistics of "tiny" objects.
-                           encode_fields({{4, 2},      // The width of the doubling table.
-                                          {1024, 8},   // The size of the first block.
-                                          {65536, 8},  // The maximum size of a block.
-                                          {40, 2},     // The bits of an offset.
-                                          {1, 2},      // The initial rows of the root.
-                                          {kUndefinedAddress, 8},
-                                          {0, 2}});
-  return encode_fields({{append_bytes(append_checksum(heap)), 8},
-                        {write_record_index(kAttributeNameRecordType, name_records), 8}});
+  std::vector<std::string> name_records;
+  std::vector<std::string> order_records;
+  for (const auto& [hash, index] : sort_by_hash(links)) {
+    name_records.push_back(encode_fields({{hash, 4}}) +
+                           encode_heap_id(index, kLinkOffsetSizeBytes));
+    const size_t creation_index = order_records.size();
+    order_records.push_back(encode_fields({{creation_index, 8}}) +
+                            encode_heap_id(creation_index, kLinkOffsetSizeBytes));
+  }
+  messages.push_back(
+      {MessageType::kLinkInfo,
+       prefix + encode_fields({{write_fractal_heap(bodies, kLinkOffsetSizeBytes), 8},
+                               {write_record_index(kLinkNameIndex, name_records), 8},
+                               {write_record_index(kLinkOrderIndex, order_records), 8}})});
+  return messages;
 }
 
 uint64_t Hdf5Encoder::reserve_object() { return reserve_bytes(kObjectHeaderSizeBytes); }
@@ -238,20 +303,27 @@ void Hdf5Encoder::write_object(uint64_t address, std::span<const HeaderMessage> 
                                std::span<const EncodedAttribute> attributes) {
   std::string block = "OCHK";
   for (const HeaderMessage& message : messages) block += encode_message(message.type, message.body);
-  std::string attribute_messages;
-  bool is_dense = false;
-  for (size_t index = 0; index < attributes.size() && !is_dense; ++index) {
-    const std::string body = encode_attribute(attributes[index]);
-    is_dense = body.size() > kMaxMessageSizeBytes;
-    attribute_messages += encode_message(MessageType::kAttribute, body, index);
+  std::vector<std::string> bodies(attributes.size());
+  std::ranges::transform(attributes, bodies.begin(), encode_attribute);
+  std::string addresses = encode_fields({{kUndefinedAddress, 8}, {kUndefinedAddress, 8}});
+  if (fits_into_header(bodies)) {
+    for (size_t index = 0; index < bodies.size(); ++index)
+      block += encode_message(MessageType::kAttribute, bodies[index], index);
+  } else {
+    std::vector<std::string> records;
+    for (const auto& [hash, index] : sort_by_hash(attributes)) {
+      records.push_back(encode_heap_id(index, kAttributeOffsetSizeBytes) +
+                        encode_fields({{0, 1}, {index, 4}, {hash, 4}}));
+    }
+    addresses = encode_fields({{write_fractal_heap(bodies, kAttributeOffsetSizeBytes), 8},
+                               {write_record_index(kAttributeNameIndex, records), 8}});
   }
   constexpr uint64_t kInfoTracksCreationOrder = 1;
-  block += encode_message(
-      MessageType::kAttributeInfo,
-      encode_fields({{0, 1}, {kInfoTracksCreationOrder, 1}, {attributes.size(), 2}}) +
-          (is_dense ? write_dense_attributes(attributes)
-                    : encode_fields({{kUndefinedAddress, 8}, {kUndefinedAddress, 8}})));
-  block = append_checksum(is_dense ? block : block + attribute_messages);
+  block = append_checksum(
+      block + encode_message(
+                  MessageType::kAttributeInfo,
+                  encode_fields({{0, 1}, {kInfoTracksCreationOrder, 1}, {attributes.size(), 2}}) +
+                      addresses));
   const std::string continuation = encode_message(
       MessageType::kContinuation, encode_fields({{append_bytes(block), 8}, {block.size(), 8}}));
   constexpr uint64_t kHeaderTracksCreationOrder = 4;

@@ -17,6 +17,7 @@ inline constexpr uint64_t kUndefinedAddress = ~uint64_t{0};
 // A count of values, the address of a global heap collection, and an index in it.
 inline constexpr size_t kHeapReferenceSizeBytes = 16;
 inline constexpr size_t kMaxMessageSizeBytes = 0xffff;
+inline constexpr size_t kMaxEntryCount = 0xffff;  // Of the links, or the attributes, of an object.
 
 // A little-endian integer of at most 8 bytes.
 struct IntegerField {
@@ -52,6 +53,12 @@ struct EncodedAttribute {
   std::string values;
 };
 
+struct EncodedLink {
+  std::string name;
+  int name_character_set;
+  uint64_t address;
+};
+
 struct StoredChunk {
   std::vector<uint64_t> start;
   uint64_t address;
@@ -75,7 +82,10 @@ class Hdf5Encoder {
 
   // Returns the address of an object, for which the caller must call `write_object`.
   uint64_t reserve_object();
-  // `attributes` are in the order of their creation, and at most 65,535.
+  // Returns the messages of a group. `links` are in the order of their creation, and at most
+  // kMaxEntryCount.
+  std::vector<HeaderMessage> write_links(std::span<const EncodedLink> links);
+  // `attributes` are in the order of their creation, and at most kMaxEntryCount.
   void write_object(uint64_t address, std::span<const HeaderMessage> messages,
                     std::span<const EncodedAttribute> attributes);
 
@@ -86,8 +96,8 @@ class Hdf5Encoder {
   void write_bytes(uint64_t address, std::string_view bytes);
   void flush_heap_collection();
   uint64_t write_record_index(int record_type, std::span<const std::string> records);
-  // Returns the addresses of the fractal heap and of its name index, encoded.
-  std::string write_dense_attributes(std::span<const EncodedAttribute> attributes);
+  // Returns the address of a fractal heap whose offsets have `offset_size_bytes`.
+  uint64_t write_fractal_heap(std::span<const std::string> objects, size_t offset_size_bytes);
 
   const FileDescriptor file_;
   const std::filesystem::path path_;

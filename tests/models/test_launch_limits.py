@@ -116,6 +116,19 @@ def test_error_names_the_variable_of_the_stack(
     assert expected_text in run_with_limits(job_path, {}).stderr
 
 
+def test_node_with_an_invalid_stack_size_solves_no_model(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(2)
+    cluster.kill_node(1)
+    cluster.start_node(1, {"PARAREAL_STACK_MIB": "1G"})
+    cluster.wait_until_connected()
+    nodes = cluster.read_json("cluster", "status")["nodes"]
+    assert [node["allow_job_code"] for node in nodes] == [True, False]
+    assert "PARAREAL_STACK_MIB" in cluster.read_log(1)
+    cluster.complete_run(write_job(tmp_path, "echo $2 > restart.txt", {}, steps=1, slices=1))
+
+
 def test_netcdf_files_are_read_under_a_file_size_limit(client: Client, tmp_path: Path) -> None:
     """The limit is smaller than the client's own program."""
     job_path = write_job(tmp_path, "cat source > a.nc", {}, steps=2, slices=1, state=["a.nc"])

@@ -169,7 +169,13 @@ def test_copy_has_the_content_of_its_source_and_can_be_modified(
     assert describe_file(paths[1]) == describe_file(paths[0])
 
 
+def test_many_attributes_and_variables_are_stored_outside_the_header(directory: Path) -> None:
+    """HDF5 takes cubic time to change them in a header. FRHP is the signature of a fractal heap."""
+    assert (directory / "copies/write_numbers.nc").read_bytes().count(b"FRHP") == 2
+    assert b"FRHP" not in (directory / "copies/write_classic_model.nc").read_bytes()
+
+
 def test_copy_of_a_stored_file_has_the_same_bytes_on_every_host(directory: Path) -> None:
     """Stored runs recompute these bytes, so another layout needs another model version."""
     digest = hashlib.sha256((directory / "copies/stored.nc").read_bytes()).hexdigest()
-    assert digest == "93b23ce7b4cf49c490ac58d0d802cab6bc9412606869355cd1db6fa7a07da344"
+    assert digest == "f44702be948836affdb31e5192aa88c6e8612bba87e7ff06b16938e89f1bfbd6"
