@@ -6,7 +6,7 @@
 
 **Cause.** The client writes the unpacked values. A packed 0 is then 0.00011, which the reader compared exactly. xarray masks no default fill value, and its own `_FillValue` kept the reader from doing so.
 
-**Fix.** `_apply_stored_type` masks the default fill value of the stored type, and passes the packing's error in the attribute `parareal_packing_error`.
+**Fix.** `_apply_stored_type` masks the default fill value of a float type, asks for a key for that of an integer type ([wrong-771](wrong-771-shifted-value-is-masked.md)), and passes the packing's error in the attribute `parareal_packing_error`.
 
 **Rejected.** Packing the array again would round changed values, and would change the bits of every array that xarray unpacks as float32.
 

@@ -55,15 +55,15 @@ def _store_entry(name: str, entry: object, path: Path) -> object:
         )
     data = data.copy().compute()  # A lazy array takes xarray's lock itself.
     if data[variable].dtype.kind == "f" and variable not in data.indexes:
-        data[variable] = _apply_stored_type(data[variable])
+        data[variable] = _apply_stored_type(name, data[variable], keys.get("missing_value"))
     data[variable].attrs = _unpack_valid_range(data[variable].attrs, data[variable].encoding)
     data[variable].encoding = _select_encoding(name, data[variable])
     _write_dataset(data, path)
     return keys | {"path": path}
 
 
-def _apply_stored_type(array: Any) -> Any:
-    """Masks the default fill value of the array's file, and states the error of its packing."""
+def _apply_stored_type(name: str, array: Any, missing_value: object) -> Any:
+    """Handles the default fill value of the array's file, and states the error of its packing."""
     from netCDF4 import default_fillvals
 
     numpy: Any = sys.modules["numpy"]  # xarray has imported it.
@@ -90,16 +90,34 @@ def _apply_stored_type(array: Any) -> Any:
     if may_have_fill_value and stored_type.itemsize > 1 and stored_type.str[1:] in default_fillvals:
         value = numpy.float64(default_fillvals[stored_type.str[1:]] * scale + offset)
         tolerance = abs(scale) / 2 if is_integer else epsilon * abs(value)
-        array.values = numpy.where(abs(array.values - value) <= tolerance, numpy.nan, array.values)
+        is_fill_value = abs(array.values - value) <= tolerance
+        is_declared = any(
+            isinstance(number, numpy.number | int | float) and abs(number - value) <= tolerance
+            for number in numpy.ravel(missing_value)
+        )
+        # xarray.concat keeps the encoding of its first array, in which data of the others may have
+        # this value.
+        if is_integer and is_fill_value.any() and not is_declared:
+            raise RefusedError(
+                f"model.inputs.{name} has the value {value:.12g}, which is the default fill value "
+                f"of its encoding; expected missing_value=[{value:.12g}] if it marks missing "
+                'values, or encoding["_FillValue"] = None if it is data'
+            )
+        array.values = numpy.where(is_fill_value, numpy.nan, array.values)
     return array
 
 
 def _select_encoding(name: str, array: Any) -> dict[str, Any]:
     """Omits the packing of the array's own file, which would round values changed since."""
     encoding = {
-        key: value for key, value in array.encoding.items() if key in _DECODED_ATTRIBUTE_NAMES
+        key: value
+        for key, value in array.encoding.items()
+        if key in _DECODED_ATTRIBUTE_NAMES and key not in array.attrs
     }
-    if array.dtype.kind not in "mMO":  # timedelta64, datetime64, or objects such as cftime's.
+    has_date_objects = array.dtype.kind == "O" and any(
+        hasattr(value, "year") for value in array.values.flat
+    )
+    if array.dtype.kind not in "mM" and not has_date_objects:  # timedelta64 or datetime64.
         return encoding
     if "units" not in encoding:
         raise RefusedError(

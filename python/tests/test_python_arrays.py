@@ -60,7 +60,12 @@ def test_decoded_grid_mapping_is_kept(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(
     ("stored_type", "land_value", "keys"),
-    [("i2", 0, {"missing_value": [0]}), ("i2", 0, {}), ("i2", None, {}), ("f4", None, {})],
+    [
+        ("i2", 0, {"missing_value": [0]}),
+        ("i2", 0, {}),
+        ("i2", None, {"missing_value": [-0.40033]}),
+        ("f4", None, {}),
+    ],
 )
 def test_unpacked_array_has_the_land_of_its_file(
     tmp_path: Path, stored_type: str, land_value: int | None, keys: dict[str, object]
@@ -129,3 +134,26 @@ def test_value_that_is_shifted_in_place_is_no_fill_value(tmp_path: Path, shift: 
     array = load_packed_array(tmp_path / "input.nc", [-32766, -32267, 100], 0.01, 340)
     array -= shift
     assert read_stored_input(array).values.tolist() == array.values.tolist()
+
+
+def test_default_fill_value_of_a_packing_needs_a_decision(tmp_path: Path) -> None:
+    first = load_packed_array(tmp_path / "first.nc", [-32766, 0], 0.01, 340)
+    second = load_packed_array(tmp_path / "second.nc", [-32766, 0], 0.01, 339.99)
+    array = xarray.concat([first, second], "x")
+    with pytest.raises(parareal.RefusedError, match=r"missing_value=\[12.33\]"):
+        read_stored_input(array)
+    masked_values = read_stored_input({"data": array, "missing_value": [12.33]}).values
+    assert numpy.isnan(masked_values).tolist() == [False, False, True, False]
+    array.encoding["_FillValue"] = None
+    assert read_stored_input(array).values.tolist() == array.values.tolist()
+
+
+def test_numbers_may_have_the_dtype_object() -> None:
+    array = xarray.DataArray(numpy.array([1.5, 2.5], dtype=object))
+    assert read_stored_input(array).values.tolist() == [1.5, 2.5]
+
+
+def test_attribute_overrides_the_encoding() -> None:
+    array = xarray.DataArray([1.0], attrs={"grid_mapping": "own"})
+    array.encoding["grid_mapping"] = "decoded"
+    assert read_stored_input(array).attrs["grid_mapping"] == "own"

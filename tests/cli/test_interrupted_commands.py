@@ -10,6 +10,7 @@ import pytest
 from support.harness import Client, wait_until
 from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 from support.scenarios import TINY_JOB, has_exited, start_command
+from support.system_call_faults import run_traced
 
 
 @pytest.fixture
@@ -219,3 +220,13 @@ def test_sigkill_leaves_no_temporary_output(start_paused_solve, tmp_path, send_s
     send_signal(process.pid, signal.SIGKILL)
     wait_until(lambda: list(output_directory.iterdir()) == [path])
     assert path.read_text() == "an earlier result"
+
+
+def test_sigkill_leaves_no_replaced_zarr_result(client, make_job, tmp_path):
+    path = tmp_path / "results/a.zarr"
+    path.parent.mkdir()
+    arguments = ["serial", make_job(**TINY_JOB), "--output", path]
+    client.run(*arguments)
+    _, trace = run_traced(tmp_path, "inject=unlinkat:signal=KILL:when=1", *arguments)
+    assert any("unlinkat" in line and ".tmp" in line for line in trace)
+    wait_until(lambda: list(path.parent.iterdir()) == [path])

@@ -78,8 +78,8 @@ Result<void> check_derived_path(const std::filesystem::path& path) {
   if (origin != netcdf::FileOrigin::kResult) return refuse_other_file(path);
   if (netcdf::has_valid_checksum(path)) return {};
   return make_error(ErrorCode::kConflict,
-                    "the output {} was modified after parareal had written it; move it, or choose "
-                    "another path",
+                    "the output {} was modified after parareal had written it, or is from a "
+                    "development build without checksums; move it, or choose another path",
                     path.string());
 }
 

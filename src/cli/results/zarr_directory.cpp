@@ -182,6 +182,7 @@ class ZarrDirectory final : public ZarrDestination {
       return error;
     }
     RETURN_IF_ERROR(sync_path(path_.parent_path()));
+    register_temporary_path(replaced_path);  // Until now, it was the only durable result.
     fs::remove_all(replaced_path, ignored_error);
     return {};
   }
