@@ -150,6 +150,11 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
         Launch::create(image_, problem_, launch_steps, request.previous ? &*state : stored_state,
                        request.overrides);
     RETURN_IF_ERROR(launch);
+    // A slice's log has only its own steps, and that of the first also its split check.
+    const bool has_own_steps =
+        request.start_step == steps.first_step_index && launch_steps.step_count == steps.step_count;
+    (*launch)->set_quiet(is_probe ||
+                         !(has_own_steps || steps.first_step_index == options.boundary_steps[0]));
     return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt,
                               request, inspector);
   };

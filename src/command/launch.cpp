@@ -69,10 +69,10 @@ Result<void> Launch::run(const CommandMonitor& monitor, const std::string& time_
   image.variables.emplace("HWLOC_HIDE_ERRORS", "2");
   if (!time_zone.empty()) image.variables.emplace("TZ", time_zone);
   for (const auto& [name, value] : plan_.environment) image.variables[name] = value;
-  const Result<void> outcome = run_model_command(image, {plan_.arguments, get_work_directory()},
-                                                 log_files_.front().path, monitor);
+  const Result<void> outcome = run_model_command(
+      image, {plan_.arguments, get_work_directory(), is_quiet_}, log_files_.front().path, monitor);
   const Result<void> classification = classify_written_files();
-  forward_log_files();
+  if (!is_quiet_) forward_log_files();
   return outcome ? classification : outcome;
 }
 

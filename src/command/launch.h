@@ -36,6 +36,9 @@ class Launch {
   // Unless `time_zone` is empty or the model has its own TZ, it is the value of that variable.
   Result<void> run(const CommandMonitor& monitor, const std::string& time_zone = "");
 
+  // Keeps the output and the logs of `run` from standard error.
+  void set_quiet(bool is_quiet) { is_quiet_ = is_quiet; }
+
   // These list the regular files that `run` has written, also if it failed, and no file twice.
   // The state also has the files of the start state that remain.
   const std::vector<StateFile>& list_state_files() const { return state_files_; }
@@ -71,6 +74,7 @@ class Launch {
   const bool carries_files_;
   const TemplateVariables variables_;
   const TemplateVariables state_variables_;
+  bool is_quiet_ = false;
   LaunchPlan plan_;
   StateNames end_state_names_;
   StagedFiles staged_files_;

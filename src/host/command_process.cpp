@@ -38,7 +38,7 @@ bool has_exited(const ChildProcess& child) {
 
 // Returns once the host has ended. The pipe alone would not show that: the descendants of a killed
 // host may keep it open.
-Result<void> copy_output(const ChildProcess& child, const fs::path& output_path,
+Result<void> copy_output(const ChildProcess& child, const fs::path& output_path, bool is_quiet,
                          const CommandMonitor& monitor) {
   const Result<FileDescriptor> file = open_file(output_path, O_WRONLY | O_CREAT | O_EXCL);
   RETURN_IF_ERROR(file);
@@ -50,7 +50,7 @@ Result<void> copy_output(const ChildProcess& child, const fs::path& output_path,
       if (size_bytes <= 0) return {};
       const std::span bytes = std::span(buffer).first(size_bytes);
       if (!write_exactly(file->get(), bytes)) return make_errno_error("write", output_path);
-      std::ignore = write_exactly(STDERR_FILENO, bytes);
+      if (!is_quiet) std::ignore = write_exactly(STDERR_FILENO, bytes);
     } else if (has_exited(child) && poll(&request, 1, 0) == 0) {
       return {};
     }
@@ -79,7 +79,7 @@ Result<void> run_host(const ModelImage& image, const ModelCommand& command,
   if (!child) RETURN_IF_ERROR(check_host(image));
   RETURN_IF_ERROR(child);
 
-  Result<void> outcome = copy_output(*child, output_path, monitor);
+  Result<void> outcome = copy_output(*child, output_path, command.is_quiet, monitor);
   if (!outcome) shutdown(lifetime_socket.get(), SHUT_RDWR);
   const int wait_status = wait_for_exit(*child);
   RETURN_IF_ERROR(outcome);

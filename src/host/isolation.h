@@ -42,6 +42,7 @@ struct ModelImage {
 struct ModelCommand {
   std::vector<std::string> arguments;
   std::filesystem::path work_directory;  // A sandbox has it at /parareal, and may write it.
+  bool is_quiet = false;                 // Its output is not copied to standard error.
 };
 
 // The path at which the model sees image.model_directory.

@@ -213,8 +213,7 @@ def test_later_slices_are_launched_once(
     wait_until(lambda: len(cluster.send_request(0, "GET", "/v1/cluster").body["nodes"]) == 3)
     script = COUNTER_SCRIPT + "echo launch to step {{end_step}}.\n"
     cost = {"step_cost_us": 100_000, "mode": "sleep"}
-    model = {"check_every_restart": False}
-    job_path = write_counter_job(tmp_path / "job.toml", model, script, cost=cost, slots_per_solve=2)
+    job_path = write_counter_job(tmp_path / "job.toml", {}, script, cost=cost, slots_per_solve=2)
     run_id = cluster.complete_run(job_path)
     wait_until(lambda: "launch to step 8." in cluster.run("logs", run_id).stdout)
     assert cluster.run("logs", run_id).stdout.count("launch to step 6.") == 1

@@ -154,8 +154,7 @@ def test_log_outlives_its_compute_node_and_every_storage_disk(
 
 def test_command_model_has_its_output_and_log_files_by_slice(cluster, tmp_path):
     script = COUNTER_SCRIPT + 'echo "printed $step"; [ $step != 6 ]\n'
-    model = {"check_every_restart": False}  # That check prints the next slice's steps too.
-    run_id = cluster.submit(write_counter_job(tmp_path / "job.toml", model, script))
+    run_id = cluster.submit(write_counter_job(tmp_path / "job.toml", script=script))
     cluster.run("wait", run_id, exit_code=1)
     read_slice_log = partial(read_log, cluster, run_id[:8], "--slice")
     wait_until(lambda: "==> model.log <==\nended at step 6\n" in read_slice_log(2))
