@@ -55,8 +55,7 @@ class Hdf5Copier {
     for (SourceObject& object : objects_) {
       const Hdf5Handle source(open_object(object.path));
       if (!object.is_group) RETURN_IF_ERROR(copy_dataset(source, object.messages));
-      const Result<std::vector<EncodedAttribute>> attributes =
-          copy_attributes(source, /*is_root=*/object.path.empty());
+      const Result<std::vector<EncodedAttribute>> attributes = copy_attributes(source, object);
       RETURN_IF_ERROR(attributes);
       RETURN_IF_ERROR(
           check_support(attributes->size() <= kMaxEntryCount &&
@@ -153,13 +152,20 @@ class Hdf5Copier {
     return bytes;
   }
 
-  Result<std::vector<EncodedAttribute>> copy_attributes(const Hdf5Handle& object, bool is_root) {
+  Result<std::vector<EncodedAttribute>> copy_attributes(const Hdf5Handle& object,
+                                                        const SourceObject& source) {
     std::vector<NamedEntry> entries;
     RETURN_IF_ERROR(check_call(H5Aiterate2(object.get(), H5_INDEX_NAME, H5_ITER_INC, nullptr,
                                            append_entry<H5A_info_t>, &entries)));
-    std::ranges::stable_sort(entries, {}, &NamedEntry::creation_index);
+    // Otherwise the index is a position in the header, which depends on the stamps' lengths.
+    const Hdf5Handle properties(source.is_group ? H5Gget_create_plist(object.get())
+                                                : H5Dget_create_plist(object.get()));
+    unsigned order_flags = 0;
+    RETURN_IF_ERROR(check_call(H5Pget_attr_creation_order(properties.get(), &order_flags)));
+    if ((order_flags & H5P_CRT_ORDER_TRACKED) != 0)
+      std::ranges::stable_sort(entries, {}, &NamedEntry::creation_index);
     std::vector<EncodedAttribute> attributes;
-    if (is_root) {
+    if (source.path.empty()) {
       attributes.push_back({std::string(kProvenanceName), H5T_CSET_ASCII,
                             encode_fields({{0x10 | H5T_STRING, 4}, {kProvenance.size(), 4}}),
                             encode_fields({{2, 4}}),  // A scalar.

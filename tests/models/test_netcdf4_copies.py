@@ -13,6 +13,9 @@ import pytest
 from support.shell_models import run_serial, write_job
 from upgrade.write_stored_restart import RESTART_PATH
 
+COPY_SCRIPT = (
+    'for name in *.source; do cat "$name" > "${name%.source}.nc"; done; echo > restart.txt'
+)
 NUMBER_TYPES = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8"]
 
 
@@ -141,8 +144,7 @@ def write_source(path: Path, write: Callable[[netCDF4.Dataset], None], stamp: st
 def directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """Has each writer's file with two stamps in `model`, and their copies in `copies`."""
     root = tmp_path_factory.mktemp("copies")
-    script = 'for name in *.source; do cat "$name" > "${name%.source}.nc"; done; echo > restart.txt'
-    job_path = write_job(root, script, {}, 1, 1, outputs=["*.nc"])
+    job_path = write_job(root, COPY_SCRIPT, {}, 1, 1, outputs=["*.nc"])
     for write in [*WRITERS, write_classic_model]:
         write_source(root / f"model/{write.__name__}.source", write, "")
         write_source(root / f"model/{write.__name__}_stamped.source", write, "Friday " * 999)
@@ -173,6 +175,23 @@ def test_many_attributes_and_variables_are_stored_outside_the_header(directory: 
     """HDF5 takes cubic time to change them in a header. FRHP is the signature of a fractal heap."""
     assert (directory / "copies/write_numbers.nc").read_bytes().count(b"FRHP") == 2
     assert b"FRHP" not in (directory / "copies/write_classic_model.nc").read_bytes()
+
+
+def test_stamps_do_not_reorder_the_attributes_of_appended_variables(tmp_path: Path) -> None:
+    """NetCDF 4.9.0 tracks no order for the attributes of a variable that it adds to a file."""
+    job_path = write_job(tmp_path, COPY_SCRIPT, {}, 1, 1, outputs=["*.nc"])
+    for length in range(10, 400, 10):
+        path = tmp_path / f"model/{length}.source"
+        write_source(path, write_classic_model, "x" * length)
+        with netCDF4.Dataset(path, "a") as dataset:
+            dataset.history = "y" * 2 * length
+            for name in "uvw":
+                variable = dataset.createVariable(name, "f4", ("time",), fill_value=1e20)
+                variable.setncatts({"long_name": "n" * 30, "history": "z" * length, "units": "K"})
+    run_serial(job_path)
+    copies = [path.read_bytes() for path in tmp_path.glob("result/*/outputs/*.nc")]
+    assert len(copies) == 39
+    assert len(set(copies)) == 1
 
 
 def test_copy_of_a_stored_file_has_the_same_bytes_on_every_host(directory: Path) -> None:
