@@ -8,4 +8,6 @@
 
 **Fix.** `check_isolation` reads it when the node starts. Such a node logs the cause and runs only the built-in model, as one without a sandbox does.
 
-**Test.** `test_node_with_an_invalid_stack_size_solves_no_model`.
+Conversely, an invalid value in a plug-in's bundle counted as a fault of each node, so `submit` retried for 30 s. It now refuses the job.
+
+**Tests.** `test_node_with_an_invalid_stack_size_solves_no_model` and `test_bundle_with_an_invalid_stack_size_is_refused`.

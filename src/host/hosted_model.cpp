@@ -4,6 +4,7 @@
 
 #include "common/utf8.h"
 #include "host/hosted_instance.h"
+#include "host/stack_size.h"
 
 namespace parareal {
 namespace host {
@@ -16,6 +17,8 @@ struct LoadedHost {
 
 Result<LoadedHost> start_host(const ModelImage& image) {
   RETURN_IF_ERROR(image.check_files());
+  // Unlike the other failures to start, an invalid variable of the bundle recurs on every host.
+  RETURN_IF_ERROR(choose_stack_size_bytes(image.variables));
   Result<std::unique_ptr<HostProcess>> process = HostProcess::start(image);
   Result<Message> message = process ? (*process)->receive_message()
                                     : Error{ErrorCode::kUnavailable, process.error().message};

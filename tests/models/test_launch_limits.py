@@ -11,7 +11,7 @@ import pytest
 from support import faults
 from support.command_models import write_command_job
 from support.harness import Client, Cluster, wait_until
-from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin, declare_files
 from support.shell_models import run_serial, write_job
 from support.stack_models import requires_unlimited_memory, run_with_limits, write_thread_job
 
@@ -114,6 +114,16 @@ def test_error_names_the_variable_of_the_stack(
     environment = {"PARAREAL_STACK_MIB": value}
     job_path = write_thread_job(tmp_path, f"exec ./threads {2 * MIB}", environment=environment)
     assert expected_text in run_with_limits(job_path, {}).stderr
+
+
+def test_bundle_with_an_invalid_stack_size_is_refused(
+    cluster: Cluster, make_job: Callable[..., Path], tmp_path: Path
+) -> None:
+    compile_slab_plugin(tmp_path)
+    declare_files(tmp_path, variables={"PARAREAL_STACK_MIB": "1G"})
+    job_path = make_job(**SLAB_JOB | {"model": {"source": "slab.so"}})
+    error = cluster.run("submit", job_path, "--retry-timeout", 2, exit_code=2).stderr
+    assert 'PARAREAL_STACK_MIB="1G" is invalid' in error
 
 
 def test_node_with_an_invalid_stack_size_solves_no_model(
