@@ -11,7 +11,7 @@ test, because the sandbox passes on no `GLIBC_TUNABLES`. Each digest still has o
 Such a cluster's validations use fewer nodes. If the client cannot reach one, a submission takes 6 s longer; if the class's only node is paused, it fails sooner than in 0.5.0, which accepted it until that node counted as dead. `test_problem_digest_does_not_depend_on_the_client_s_node` shows it.
 
 **Still open** if no storage node of the class is live, for an HTTP request to a node of another class, and for a queued continuation, which a holder of its record completes.
-An independent test of this fix, run by a model, found one more form, wrong-763: `plan` sends all its jobs in one request, to a node of the first job's class. Their submissions have the right digests.
+An independent test of this fix, run by a model, found one more form, wrong-763: `plan` sends all its jobs in one request, to a node of the first job's class. Their submissions have the right digests. One request for each class would lose the joint forecast, and was not built.
 No node can compute the class's value while the class has no machine, and a night is submitted then by design. So the only fix is the last option below.
 
 | Option | Why not |

@@ -23,7 +23,7 @@ The test replaces that call; no real quota was tried. A probe that writes at eac
 So it would slow or break valid models on every node, for a fault that needs the last 8 MiB to be filled and freed within 5 ms.
 
 **Still open.** That short form, and a quota that only a file server knows. A model that leaves a file short on purpose gives the same files and exit code, so no check of them can tell.
-A repeated launch would, at twice the work. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
+A repeated launch would, and so does the comparison of a restart where it covers the saved files. An independent review, run by a model, showed that a truncated output of the last slice still passes; repeating that slice has not been built. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
 
 **Cost.** 200 polls a second, of five system calls each. A node with under 8 MiB and 1% free runs no launch.
 

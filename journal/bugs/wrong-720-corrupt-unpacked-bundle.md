@@ -18,6 +18,7 @@ files is hashed before nearly every result. A worker that finds damage removes t
 | Hash before each result | A layer may have 8 GiB, and a solve may take milliseconds. |
 | Hash only if the device has read since | Any blob or other program makes it read, and NFS, overlayfs and Btrfs have no such counter. |
 | Hash only if the model has read from the disk | Another worker may have read the damaged page into the cache. |
+| `syncfs` after unpacking, for the form of a failed write-back | It waits for all other writes to that file system, before each new model. It was not built. |
 
 A file system with data checksums, such as Btrfs or ZFS, fails the read instead.
 
