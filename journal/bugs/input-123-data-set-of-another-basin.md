@@ -28,3 +28,4 @@ Test: `test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land`. It costs
 **Open.** A data set of 0.5.0 has no such record, and no safe fix exists for it: a cell of 15 values of 200 and one 0 has the same stored mean as a cell of 16 values of 187.5.
 Refusing all such data sets would refuse the right ones too. Deleting the data set and importing it again gives it the record.
 A description has 256 KiB, so the record ends after 2,000 runs of equal cells, and later cells count as free of zeros. A separate blob would have no limit, but a repeated import of a stored data set would then have other content.
+Refusing every truncated record on other land would close that form, and was not built: it would refuse valid data sets that run today, as [input-772](input-772-truncated-zero-pattern.md) did.
