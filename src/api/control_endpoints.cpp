@@ -61,6 +61,7 @@ Result<void> change_control(Service& service, const Request& request, JsonReader
     pb::RunControl versioned_change = change;
     versioned_change.set_version(version >= 0 ? version : run.control().version());
     ForecastInput input{run.job(), run.run_id(), run.accepted_count(), run.work_ratio()};
+    input.control_version = versioned_change.version() + 1;
     input.job.set_priority(change.has_priority() ? change.priority() : run.priority());
     input.job.set_deadline_at_ms(is_active(run) ? change.deadline_at_ms() : 0);
     admit_deadline(service.workload, input,

@@ -54,6 +54,17 @@ bool is_cacheable(const pb::RunStatus& run) {
           (run.queue_position() > 0 && run.queue_position() <= kCachedQueuedCount));
 }
 
+// An undecided change may still be refused, so the more urgent of the two precedences counts.
+void apply_pending_change(const ForecastInput& pending, ForecastInput& cached) {
+  const auto get_order = [](const pb::Job& job) {
+    return std::pair(get_rank(job), job.deadline_at_ms());
+  };
+  if (pending.control_version > cached.control_version &&
+      get_order(pending.job) < get_order(cached.job)) {
+    set_precedence(get_precedence(pending.job), cached.job);
+  }
+}
+
 // Bounds the forecast's time. Each merged group has the earliest deadline of its parts.
 std::vector<pb::QueueStatus::OmittedGroup> merge_queue_groups(const pb::QueueStatus& queue) {
   std::vector groups(queue.omitted_groups().begin(), queue.omitted_groups().end());
@@ -135,8 +146,6 @@ void Workload::refresh_cache(const std::function<void()>& callback, std::chrono:
 
 void Workload::add_pending_run(ForecastInput input) {
   const std::string run_id = input.run_id;
-  if (const auto entry = active_runs_.find(run_id); entry != active_runs_.end())
-    set_precedence(get_precedence(input.job), entry->second.input.job);
   pending_runs_[run_id] = {std::move(input), std::chrono::steady_clock::now() + kSubmissionTime};
 }
 
@@ -148,6 +157,7 @@ void Workload::claim_deadline(const ForecastInput& input,
   run.set_run_id(input.run_id);
   run.set_accepted_count(input.accepted_count);
   run.set_work_ratio(input.work_ratio);
+  run.mutable_control()->set_version(input.control_version);
   pb::Job& job = *run.mutable_job() = input.job;
   // These can be large, and no forecast reads them.
   job.clear_input_parts();
@@ -167,7 +177,8 @@ void Workload::claim_deadline(const ForecastInput& input,
                        .run_id = other.run_id(),
                        .accepted_count = other.accepted_count(),
                        .work_ratio = other.work_ratio(),
-                       .queue_position = kLastQueuePosition});
+                       .queue_position = kLastQueuePosition,
+                       .control_version = other.control().version()});
     }
     *has_other_runs = !answer.runs().empty();
     finish();
@@ -189,6 +200,11 @@ void Workload::refresh_pending_runs(const std::function<void()>& callback) {
           (answer.has_run() && (!is_active(run) || run.control().is_held()))) {
         pending_runs_.erase(run_id);
         active_runs_.erase(run_id);
+      } else if (const auto entry = pending_runs_.find(run_id);
+                 answer.has_run() && entry != pending_runs_.end() &&
+                 run.control().version() >= entry->second.input.control_version) {
+        set_precedence(get_precedence(run), entry->second.input.job);
+        record_run(run);
       }
       count_answer();
     });
@@ -227,6 +243,7 @@ void Workload::record_run(const pb::RunStatus& run) {
     active_run.input.sample = sampler_.find_shared_sample(run.job());
   active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
+  active_run.input.control_version = run.control().version();
   active_run.input.blocked_share = run.is_blocked() ? 1 : 0;
   active_run.input.queue_position = run.awaits_start() ? run.queue_position() : 0;
   active_run.input.accepted_count = run.accepted_count();
@@ -337,7 +354,11 @@ std::vector<ForecastInput> Workload::list_inputs(
     std::span<const ForecastInput> additional_jobs) const {
   std::vector<ForecastInput> inputs;
   inputs.reserve(active_runs_.size() + additional_jobs.size());
-  for (const auto& [run_id, run] : active_runs_) inputs.push_back(run.input);
+  for (const auto& [run_id, run] : active_runs_) {
+    inputs.push_back(run.input);
+    if (const auto entry = pending_runs_.find(run_id); entry != pending_runs_.end())
+      apply_pending_change(entry->second.input, inputs.back());
+  }
   std::ranges::move(list_queue_inputs(), std::back_inserter(inputs));
   for (const auto& [run_id, run] : pending_runs_) {
     if (!active_runs_.contains(run_id)) inputs.push_back(run.input);

@@ -55,8 +55,8 @@ class Workload {
   // runs that they have announced as pending ones. Within a second, `callback` gets whether there
   // were any.
   void claim_deadline(const ForecastInput& input, const std::function<void(bool)>& callback);
-  // Reads the pending runs, unless they are many, and drops those that have ended or are held.
-  // Calls `callback` within a second.
+  // Reads the pending runs, unless they are many. Drops those that have ended or are held, and
+  // adopts the precedence of those whose change is decided. Calls `callback` within a second.
   void refresh_pending_runs(const std::function<void()>& callback);
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);

@@ -27,6 +27,8 @@ struct ForecastInput {
   double copy_count = 1;            // It stands for so many equal runs. Positive.
   int queue_position = 0;    // 0 once it has started. Equal positions are in the inputs' order.
   double blocked_share = 0;  // Of the copies, as RunStatus.is_blocked. Only the demand omits them.
+  // For admission: the version of the run's control from which it has the job's precedence.
+  uint64_t control_version = 0;
 };
 
 struct RunForecast {

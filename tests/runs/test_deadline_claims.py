@@ -66,3 +66,23 @@ def test_claim_of_a_cancelled_run_declines_no_deadline(cluster: Cluster) -> None
     run_id = submit_deadline(cluster, 1, 15_000)["run_id"]
     assert cluster.send_request(0, "POST", f"/v1/runs/{run_id}/cancel").status == 200
     assert submit_deadline(cluster, 2, 15_000)["deadline_accepted"]
+
+
+def test_claim_that_an_update_has_replaced_declines_no_deadline(cluster: Cluster) -> None:
+    run_id = submit_deadline(cluster, 1, 15_000)["run_id"]
+    assert cluster.send_request(1, "PATCH", f"/v1/runs/{run_id}", {"deadline": None}).status == 200
+    assert submit_deadline(cluster, 2, 15_000)["deadline_accepted"]
+
+
+def test_refused_update_leaves_the_former_deadline_in_effect(cluster: Cluster) -> None:
+    path = f"/v1/runs/{submit_deadline(cluster, 1, 15_000)['run_id']}"
+    change = make_deadline(90_000) | {"expected_control_version": 7}
+    assert cluster.send_request(1, "PATCH", path, change).status == 409
+    response = cluster.post_job(JOB | make_deadline(15_000), "second", node_index=1)
+    assert not response.body["deadline_accepted"]
+
+
+def test_claim_of_a_repeated_submission_declines_no_deadline(cluster: Cluster) -> None:
+    for delay_s in (90_000, 15_000):
+        submit_deadline(cluster, 1, delay_s)
+    assert submit_deadline(cluster, 2, 15_000)["deadline_accepted"]

@@ -50,9 +50,8 @@ pb::ClientResponse DeadlineClaims::add_claim(const pb::ClientRequest::ClaimDeadl
   pb::ClientResponse response;
   for (const Claim& claim : claims_) {
     if (now - claim.claimed_at <= std::chrono::milliseconds(request.max_age_ms()) &&
-        std::ranges::count(request.known_run_ids(), claim.run.run_id()) == 0 &&
-        !is_withdrawn(claim.run)) {
-      *response.add_runs() = claim.run;
+        std::ranges::count(request.known_run_ids(), claim.run.run_id()) == 0) {
+      add_run(claim.run, response);
     }
   }
   claims_.push_back({request.run(), now});
@@ -60,13 +59,12 @@ pb::ClientResponse DeadlineClaims::add_claim(const pb::ClientRequest::ClaimDeadl
   return response;
 }
 
-bool DeadlineClaims::is_withdrawn(const pb::RunStatus& run) const {
+void DeadlineClaims::add_run(const pb::RunStatus& run, pb::ClientResponse& response) const {
   const pb::RunSummary* summary = context_.catalog.find(run.run_id());
-  if (summary == nullptr) return false;
-  const Precedence precedence = get_precedence(*summary, summary->index_entry());
-  return !is_active(*summary) || is_held(*summary) ||
-         (precedence.is_deadline_infeasible &&
-          precedence.deadline_at_ms == run.job().deadline_at_ms());
+  if (summary != nullptr && (!is_active(*summary) || is_held(*summary))) return;
+  pb::RunStatus& added = *response.add_runs() = run;
+  if (summary != nullptr && summary->control().version() >= run.control().version())
+    set_precedence(get_precedence(*summary, summary->index_entry()), *added.mutable_job());
 }
 
 }  // namespace parareal

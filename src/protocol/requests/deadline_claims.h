@@ -23,8 +23,9 @@ class DeadlineClaims {
   };
 
   pb::ClientResponse add_claim(const pb::ClientRequest::ClaimDeadline& request);
-  // Whether the catalog shows that the run has ended, is held, or has its deadline declined.
-  bool is_withdrawn(const pb::RunStatus& run) const;
+  // Omits a run that has ended or is held. Once the catalog has the claim's control version, the
+  // run gets the precedence that it has there.
+  void add_run(const pb::RunStatus& run, pb::ClientResponse& response) const;
 
   NodeContext& context_;
   std::deque<Claim> claims_;  // Oldest first.
