@@ -28,11 +28,10 @@ That launch was tried (wrong-321), and failed valid models (promise-352) and rep
 **Symptom.** A model whose sea ice forms late, and is not in its restart file, completed with a wrong state: no name, size or layout changed.
 
 **Fix.** Each task launches the next slice from its own end state, then both slices as one launch, and compares them. It needs no other stored state, and no rule on names, sizes or dates.
-The outcome travels in the evidence, and fails the *next* slice, so every right slice is reported and no wrong one. If those launches fail twice, as before a blow-up or on a faulty node, the next task
-compares the restart itself, from the run's start. The task's work is a function of the job either way, since two copies of a task must report the same.
-At first, a slice's log also had the next slice's output, which the history checker of the night test reported. The launches of later checks now print nothing.
+A difference fails that task (wrong-783). If those launches keep failing, as before a blow-up, the slice is reported, and the next task
+compares the restart itself, from the run's start (hang-780). The task's work is a function of the job either way, since two copies of a task must report the same.
 
-**Cost.** A run takes four times the model's work: see [the measurements](../../docs/performance.md#command-models). A model that cannot launch two slices at once, or whose forcing depends on the launch's start, now fails in its second slice.
+**Cost.** A run takes four times the model's work: see [the measurements](../../docs/performance.md#command-models). A model that cannot launch two slices at once, or whose forcing depends on the launch's start, now fails in its first two slices.
 `model.check_every_restart = false` keeps the earlier rules for those, and for users who have verified their restarts. Runs of earlier model versions keep them too, since their certificates count the work.
 
 **Rejected.**

@@ -11,7 +11,7 @@ A run with carried files does that even with `check_every_restart = false`. The 
 two files of consecutive `echo` commands had equal times 296 times and rising ones 4 times. Those of two concurrent processes, like the tiles of two ranks, had one order 144 times, the other 38 times, and equal times 118 times.
 Two solves of a slice would give different states, and fail the run as nondeterministic. Nor would it end wrong-525, whose model is wrong in one directory too.
 
-**Cost.** A run with carried files takes four times the model's work instead of one or two times. The first slice that gets the wrong file fails the run. No saved byte changes.
+**Cost.** A run with carried files takes four times the model's work instead of one or two times. The run fails before a slice that gets the wrong file is reported. No saved byte changes.
 If a run of `command-2` with carried files, or a continuation of that version, has reported a slice without saving it before the upgrade, that slice now counts other work, and the run can fail with `nondeterministic_model`. No release has that version.
 
 **Test.** `test_choice_between_files_that_were_equal_at_an_earlier_restart_is_refused`.

@@ -23,12 +23,29 @@ std::vector<LaunchFile> list_logs(const Launch& launch) {
   return logs;
 }
 
-Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launch, int index) {
+bool reads_one_file(const pb::CommandModel::StateRule& rule) {
+  return !rule.read().empty() && rule.read().find('*') == std::string::npos;
+}
+
+std::vector<StateFile> select_state_files(const pb::CommandModel& model, const Launch& launch,
+                                          const restart::NamePredicate& is_final) {
+  std::vector<StateFile> files = launch.list_state_files();
+  if (!is_final) return files;
+  std::erase_if(files, [&](const StateFile& file) {
+    const std::optional<int> index =
+        find_matching_pattern(launch.get_plan().state_patterns, file.name);
+    return index && reads_one_file(model.state(*index)) && !is_final(file.name);
+  });
+  return files;
+}
+
+Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launch,
+                              std::span<const StateFile> files, int index) {
   const std::string& pattern = launch.get_plan().state_patterns[index];
   const StateNames& names = launch.get_end_state_names();
   int count = 0;
   bool is_read_name_used = false;
-  for (const StateFile& file : launch.list_state_files()) {
+  for (const StateFile& file : files) {
     if (file.is_carried || !find_matching_pattern({pattern}, file.name)) continue;
     ++count;
     is_read_name_used |= *names.get_read_name(file.name) == names.apply_rule(index, file.name);
@@ -40,7 +57,7 @@ Result<void> check_state_rule(const pb::CommandModel& model, const Launch& launc
   }
   const std::string& read = model.state(index).read();
   if (read.empty()) return {};
-  if (count > 1 && read.find('*') == std::string::npos) {
+  if (count > 1 && reads_one_file(model.state(index))) {
     return make_error(ErrorCode::kModelFailure,
                       "the command wrote {} files that match {:?} of model.state; expected one, "
                       "because read={:?} has no *",
@@ -118,12 +135,14 @@ Result<LaunchFiles> check_files(const Launch& launch, const pb::CommandModel& mo
                                 const restart::LaunchRequest& request,
                                 const restart::FileInspector& inspector) {
   RETURN_IF_ERROR(restart::check_success_text(list_logs(launch), model.success()));
+  const std::vector<StateFile> state_files =
+      select_state_files(model, launch, request.overrides.is_final);
   for (int index = 0; index < model.state_size(); ++index)
-    RETURN_IF_ERROR(check_state_rule(model, launch, index));
+    RETURN_IF_ERROR(check_state_rule(model, launch, state_files, index));
   LaunchFiles files;
   files.start_files = launch.get_staged_files().start_files;
   files.newest_start_file_count = launch.get_staged_files().newest_start_file_count;
-  for (const StateFile& state_file : launch.list_state_files()) {
+  for (const StateFile& state_file : state_files) {
     const Result<LaunchFile> file = describe_state_file(model, launch, state_file);
     RETURN_IF_ERROR(file);
     files.state.push_back(*file);

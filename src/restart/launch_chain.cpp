@@ -98,6 +98,15 @@ Result<void> LaunchChain::extend(const SplitCheckContext& context, int64_t end_s
   return {};
 }
 
+Result<LaunchFiles> LaunchChain::run_as_one_launch(const SplitCheckContext& context,
+                                                   const std::string& zone) const {
+  const auto is_final = [&](const std::string& name) {
+    return std::ranges::count(launches.back().state, name, &LaunchFile::name) > 0;
+  };
+  return context.run_launch(steps.front(), steps.back(), start, zone,
+                            {.is_probe = is_probe, .is_final = is_final});
+}
+
 bool LaunchChain::writes_new_series(size_t index) const {
   std::set<uint64_t> keys = list_series(launches[index].outputs);
   for (size_t earlier_index = 0; earlier_index < index && !keys.empty(); ++earlier_index) {
@@ -144,8 +153,7 @@ Result<std::string> find_difference(const SplitCheckContext& context, const Laun
 
 Result<std::string> compare_with_one_launch(const SplitCheckContext& context,
                                             const LaunchChain& chain) {
-  const Result<LaunchFiles> whole = context.run_launch(
-      chain.steps.front(), chain.steps.back(), chain.start, "", {.is_probe = chain.is_probe});
+  const Result<LaunchFiles> whole = chain.run_as_one_launch(context, "");
   RETURN_IF_ERROR(whole);
   return find_difference(context, chain, *whole, RepeatabilityTest::kIfValuesDiffer);
 }

@@ -24,6 +24,8 @@ struct LaunchChain {
   }
 
   Result<void> extend(const SplitCheckContext& context, int64_t end_step);
+  Result<LaunchFiles> run_as_one_launch(const SplitCheckContext& context,
+                                        const std::string& zone) const;
 
   std::string describe_steps() const {
     return fmt::format("steps {} to {}", steps.front(), steps.back());

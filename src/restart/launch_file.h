@@ -76,6 +76,8 @@ struct StateOverrides {
   bool drops_hdf5_objects = false;  // As in LaunchFile.
   // With 1 or -1, the times of the newest start files rise or fall with their names.
   int time_direction = 0;
+  // Selects the file of a rule that reads one, since a launch of several slices may write more.
+  NamePredicate is_final{};
 };
 
 struct LaunchRequest {

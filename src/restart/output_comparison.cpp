@@ -160,20 +160,54 @@ class OutputComparison {
   // A record coordinate at which the files of all names begin does not tell their times: it may
   // count from each file's own date, number particles, or be unwritten.
   void find_repeated_coordinates() {
-    std::map<KindVariable, std::set<std::string>> names;
-    std::map<KindVariable, std::set<double>> first_times;
-    for (const LaunchFile& file : split_files_) {
-      const FieldList* fields = split_.find_fields(file);
+    const std::map<KindVariable, FieldList> references =
+        list_first_records(reference_, reference_files_);
+    for (const auto& [key, records] : list_first_records(split_, split_files_)) {
+      const auto has_other_name = [&](const Field* field) {
+        return field->file->name != records[0]->file->name;
+      };
+      const auto has_other_time = [&](const Field* field) {
+        return field->time != records[0]->time;
+      };
+      if (std::ranges::any_of(records, has_other_time) ||
+          std::ranges::none_of(records, has_other_name))
+        continue;
+      const auto entry = references.find(key);
+      if (entry == references.end() || !is_time_of_restart(records, entry->second))
+        variables_without_time_.insert(key);
+    }
+  }
+
+  static std::map<KindVariable, FieldList> list_first_records(const OutputSet& outputs,
+                                                              std::span<const LaunchFile> files) {
+    std::map<KindVariable, FieldList> records;
+    for (const LaunchFile& file : files) {
+      const FieldList* fields = outputs.find_fields(file);
       if (fields == nullptr) continue;
       for (const Field* field : *fields) {
-        if (field->record_index != 0 || !field->time) continue;
-        names[{file.kind, field->variable_name}].insert(file.name);
-        first_times[{file.kind, field->variable_name}].insert(*field->time);
+        if (field->record_index == 0 && field->time)
+          records[{file.kind, field->variable_name}].push_back(field);
       }
     }
-    for (const auto& [key, times] : first_times) {
-      if (times.size() == 1 && names[key].size() > 1) variables_without_time_.insert(key);
+    return records;
+  }
+
+  // The files also begin with one value if a launch writes its only record at its end, and the next
+  // one repeats it. The single launch then has just the former's files. An origin, the first value
+  // of an index and a fill value are no evidence of that.
+  bool is_time_of_restart(const FieldList& records, const FieldList& references) const {
+    constexpr double kMinFillValue = 1e36;
+    if (*records[0]->time <= 1 || *records[0]->time >= kMinFillValue) return false;
+    std::set<std::string> names, reference_names;
+    for (const Field* field : records) {
+      if (field->file->start_step != records[0]->file->start_step) continue;
+      if (std::ranges::count(*split_.find_fields(*field->file), field->variable_name,
+                             &Field::variable_name) > 1)
+        return false;
+      names.insert(field->file->name);
     }
+    for (const Field* field : references) reference_names.insert(field->file->name);
+    return names == reference_names;
   }
 
   Difference check_fields(const LaunchFile& file, const FieldList& fields, FieldCheck check) const {

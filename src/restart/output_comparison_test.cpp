@@ -82,6 +82,16 @@ TEST_F(OutputComparisonTest, PairsByNameIfEveryFileBeginsWithOneCoordinate) {
   EXPECT_THAT(compare(split, reference), HasSubstr("in out.3, variable 'temperature' differs"));
 }
 
+TEST_F(OutputComparisonTest, FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart) {
+  const auto compare_repetition = [&](double time, double value) {
+    const LaunchFile first = write_output("out.10", 10, SeriesContent{{time}, {5}});
+    return compare({first, write_output("out.20", 20, SeriesContent{{time}, {value}})}, {first});
+  };
+  EXPECT_EQ(compare_repetition(20, 5), "");
+  EXPECT_THAT(compare_repetition(20, 0), HasSubstr("in out.20, variable 'temperature' differs"));
+  EXPECT_EQ(compare_repetition(0, 7), "");  // Each launch writes its start state at time 0.
+}
+
 TEST_F(OutputComparisonTest, ComparesTheCopiesOfASnapshot) {
   std::vector reference{write_output("out.0", 0, "a"), write_output("out.6", 0, "c")};
   const auto write_split = [&](const char* first_copy, const char* second_copy) {

@@ -14,12 +14,12 @@ namespace parareal::restart {
 namespace {
 
 // A task has only its own start state, so it compares the restart at the end of its slice, which
-// has written `files`. That slice is right whatever the outcome, so only the next one acts on it.
+// has written `files`. A difference refuses that slice, since no run could continue its state.
 // `is_exact` says that the caller has compared that restart.
 Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice_index,
-                                  const LaunchFiles& files, bool is_exact,
+                                  const LaunchFiles& files, const OutputKinds& kinds, bool is_exact,
                                   RestartEvidence& evidence) {
-  constexpr int kMaxAttemptCount = 2;
+  constexpr int kMaxAttemptCount = 3;
   const auto steps = std::span(context.options.boundary_steps).subspan(slice_index);
   evidence.next_restart.Clear();
   evidence.has_carried_files |= has_carried_files(files.state);
@@ -31,6 +31,12 @@ Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice
   // A fault of this node may fail a launch, and must not change the task's work.
   const int64_t step_count = context.launched_step_count + 2 * steps[2] - steps[1] - steps[0];
   for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    if (attempt_index > 0) {
+      // If the slice's own steps now fail too, the cause is an outage, and the task is repeated.
+      const Result<LaunchFiles> control = context.run_launch(steps[0], steps[1], nullptr);
+      RETURN_IF_ERROR(control);
+      remove_files(*control);
+    }
     LaunchChain slices{.steps = {steps[0]}, .time_zone = "", .is_probe = true};
     slices.append_launch(steps[1], files);
     const Result<void> outcome = slices.extend(context, steps[2]);
@@ -38,8 +44,15 @@ Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice
         outcome ? compare_with_one_launch(context, slices) : outcome.error();
     if (!refusal && is_model_error(refusal.error())) continue;
     RETURN_IF_ERROR(refusal);
-    evidence.next_restart.set_is_exact(refusal->empty());
-    evidence.next_restart.set_refusal(*refusal);
+    if (!refusal->empty()) {
+      RETURN_IF_ERROR(check_output_kinds(slices.outputs, kinds));
+      return make_error(ErrorCode::kInvalidArgument, "{}{}", *refusal,
+                        context.options.compares_every_restart
+                            ? ". If each launch needs inputs of its own, such as a year's forcing, "
+                              "set model.check_every_restart = false"
+                            : "");
+    }
+    evidence.next_restart.set_is_exact(true);
     break;
   }
   context.launched_step_count = step_count;
@@ -103,12 +116,12 @@ class SplitChecker {
       start = *std::move(earlier);
     }
     LaunchChain slices{{boundaries_[slice_index - 1]}, "", start ? &*start : nullptr};
-    LaunchChain whole{slices.steps, kOtherTimeZone, slices.start};
     RETURN_IF_ERROR(slices.extend(context_, boundaries_[slice_index]));
     slices.append_launch(end_step, files);
     context_.wait_for_new_stamps();
-    RETURN_IF_ERROR(whole.extend(context_, end_step));
-    return find_difference(context_, slices, whole.launches.front());
+    const Result<LaunchFiles> whole = slices.run_as_one_launch(context_, kOtherTimeZone);
+    RETURN_IF_ERROR(whole);
+    return find_difference(context_, slices, *whole);
   }
 
  private:
@@ -124,8 +137,8 @@ class SplitChecker {
     }
     RETURN_IF_ERROR(evidence.set_slice_end(boundaries_[1], slices.launches.front().outputs));
     const bool covers_two_slices = split.steps.back() > boundaries_[1];
-    RETURN_IF_ERROR(
-        compare_next_restart(context_, 0, slices.launches.front(), covers_two_slices, evidence));
+    RETURN_IF_ERROR(compare_next_restart(context_, 0, slices.launches.front(), *kinds,
+                                         covers_two_slices, evidence));
     const Result<std::string> bytes = evidence.serialize();
     RETURN_IF_ERROR(bytes);
     return SplitCheckResult{
@@ -352,19 +365,15 @@ class SplitChecker {
   const int64_t divisor_;  // Of the steps at which the slices start with a restart.
 };
 
-// `restart` is the outcome of the preceding slice's compare_next_restart. If a launch has failed
-// there, or `slice` ends early, this compares it, which does not count as work.
+// `restart` is the outcome of the preceding slice's compare_next_restart. If its launches have
+// failed, this compares the restart, which does not count as work.
 Result<void> check_compared_restart(const SplitCheckContext& context, int slice_index,
                                     const LaunchChain& slice,
                                     const pb::RestartEvidence::NextRestart& restart) {
   if (restart.is_exact()) return {};
-  const bool is_whole = slice.steps.back() == context.options.boundary_steps[slice_index + 1];
   const int64_t step_count = context.launched_step_count;
-  const Result<std::string> refusal =
-      is_whole && !restart.refusal().empty()
-          ? restart.refusal()
-          : SplitChecker(context).compare_with_predecessor(slice_index, slice.steps.back(),
-                                                           slice.launches.front());
+  const Result<std::string> refusal = SplitChecker(context).compare_with_predecessor(
+      slice_index, slice.steps.back(), slice.launches.front());
   context.launched_step_count = step_count;
   if (!refusal && is_model_error(refusal.error())) {
     return make_error(refusal.error().code,
@@ -396,7 +405,9 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   LaunchChain slice{{start_step}, ""};
   slice.append_launch(end_step, files);
   if (evidence.next_restart.step() == start_step) {
-    RETURN_IF_ERROR(check_compared_restart(context, slice_index, slice, evidence.next_restart));
+    // The model of a job that samples its restarts need not be able to launch two slices.
+    if (context.options.compares_every_restart || !gap->empty())
+      RETURN_IF_ERROR(check_compared_restart(context, slice_index, slice, evidence.next_restart));
     // That comparison has not tested whether new outputs are repeatable.
     if (!gap->empty()) RETURN_IF_ERROR(check_repeated_launch(context, slice, 0));
   } else if (!gap->empty()) {
@@ -410,8 +421,8 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
   }
   if (!gap->empty()) evidence.add_comparison({&start_step, 1}, files.outputs);
   if (end_step == context.options.boundary_steps[slice_index + 1])
-    RETURN_IF_ERROR(
-        compare_next_restart(context, slice_index, files, /*is_exact=*/false, evidence));
+    RETURN_IF_ERROR(compare_next_restart(context, slice_index, files, scope.output_kinds,
+                                         /*is_exact=*/false, evidence));
   return evidence.serialize();
 }
 

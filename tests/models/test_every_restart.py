@@ -1,10 +1,13 @@
 """Each restart of a run is compared with one launch, unless `check_every_restart` is false."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from support.harness import Cluster
+from support.isolation import UNISOLATED_ENVIRONMENT
+from support.scenarios import HEARTBEAT_OPTIONS
 from support.shell_models import run_chain, run_serial, write_job
 
 # Ice forms from step 7 on, and changes the total. The restart file lacks it.
@@ -14,14 +17,14 @@ step=$1; while [ $step != $2 ]; do step=$((step + 1))
 done; echo $total > restart.txt"""
 
 
-def test_late_dependence_on_restarts_fails_its_first_wrong_slice(
+def test_late_dependence_on_restarts_fails_the_slice_that_ends_there(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     job_path = write_job(tmp_path, ICE_SCRIPT, {}, 12, 6)
     message = "changes the model's state: steps 6 to 10 with a restart at step 8 differ"
     status = cluster.read_json("wait", cluster.submit(job_path), exit_code=1)
     assert message in status["error"]["message"]
-    assert status["accepted_count"] == 4
+    assert status["accepted_count"] == 3
 
 
 def test_slice_before_a_failing_one_is_kept(tmp_path: Path) -> None:
@@ -53,3 +56,37 @@ def test_work_counts_the_comparisons(
     run_chain(write_job(tmp_path, "echo $2 > restart.txt", {}, 8, 4, **keys), [])
     certificates = json.loads((tmp_path / "run_0/run.json").read_text())["slices"]
     assert [entry["work"] for entry in certificates[1:]] == expected_work
+
+
+def test_launch_of_two_slices_may_write_a_restart_file_between_them(tmp_path: Path) -> None:
+    script = """total=0; [ $1 = 0 ] || read total < start; step=$1
+while [ $step != $2 ]; do step=$((step + 1)); total=$((total + step))
+  if [ $((step % 4)) = 0 -o $step = $2 ]; then echo $total > restart_$step; fi
+done"""
+    state = [{"write": "restart_*", "read": "start"}]
+    job_path = write_job(tmp_path, script, {}, 12, 3, state=state)
+    job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")
+    run_serial(job_path)
+    assert (tmp_path / "result/slice_00002/state/restart_12").read_text() == "78\n"
+
+
+def test_sampled_run_with_carried_files_need_not_launch_two_slices(tmp_path: Path) -> None:
+    script = "[ $(($2 - $1)) -le 4 ] || exit 3; echo $2 > restart_$2"
+    keys = {"state": ["restart_*"], "check_every_restart": False}
+    job_path = write_job(tmp_path, script, {}, 12, 3, **keys)
+    job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")
+    run_serial(job_path)
+
+
+def test_outage_during_a_comparison_repeats_no_earlier_slice(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """Four launches fail, from the first one that passes step 8."""
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=UNISOLATED_ENVIRONMENT)
+    script = f"""directory={tmp_path}; read count < $directory/count
+if [ $count -gt 0 -o $2 -gt 8 ]; then
+  echo $((count + 1)) > $directory/count; echo $1 >> $directory/starts; [ $count -ge 4 ] || exit 3
+fi; echo $2 > restart.txt"""
+    (tmp_path / "count").write_text("0\n")
+    cluster.complete_run(write_job(tmp_path, script, {}, 10, 5))
+    assert "0" not in (tmp_path / "starts").read_text().split()

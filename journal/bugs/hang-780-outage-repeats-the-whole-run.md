@@ -1,0 +1,16 @@
+# A short outage repeated the whole run
+
+**Found by** an independent review of the comparison of every restart, run by a model. It is a regression of wrong-46's fix, and was never released.
+
+**Symptom.** A licence server refused two launches at slice 28 of 30, and the next task launched slices 0 to 27 again.
+
+**Cause.** A failed comparison is left to the next task, so that the slice before a blow-up is still reported. That task has no earlier state but the run's start.
+
+**Fix.** There are three attempts, and between them the slice's own launch is repeated. If that fails too, the cause is an outage: the task fails, and is repeated like any other.
+
+**Cost.** Before a slice that always fails, two more launches of its predecessor, which appear in that one's log.
+
+**Still open** if only the later steps fail three times, and then succeed, as in a `retry` after their missing forcing was supplied. The result is right, after up to a quarter more work.
+Sending the saved predecessor's state with the task would end that, and was not tried.
+
+**Test.** `test_outage_during_a_comparison_repeats_no_earlier_slice`, and the expected failure in `tests/known_issues/test_restart_check_costs.py`.
