@@ -8,7 +8,7 @@
 | `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` (hang-34) | Deleted | Passes, in 82 s without processor time. | Restored |
 | `SmallImbalanceResizesNoGang` | A slot moves at a work of 115, not 110 | Fails. The same commit added `kHeldShareFactor`, which moves the threshold to 111.45. | It must stay at 111, and move at 112. |
 | `SlicesAndTheLeaderLeaveTheStorageNodesOnceAFleetJoins` | A split run has at most 2 owners, not at least 10 | Contradicts the passing test: [one owner](../night-overhead.md#one-owner-for-a-runs-slices) was that commit's purpose. | Unchanged. An unsplit run still needs 10. |
-| Two pool tests of `TaskRunnerTest` | A memory limit of 4 GiB, not 512 MiB | Not run under AddressSanitizer, for which the limit was raised. An ordinary worker has 16 MiB, so neither limit applies to it. | Unchanged. They test the limit on idle workers, and the memory limit has its own test. |
+| Two pool tests of `TaskRunnerTest` | A memory limit of 4 GiB, not 512 MiB | Under AddressSanitizer, for which the limit was raised, their three workers have 1,182 MiB. Ordinary ones have 58 MiB, so neither limit applies to them. | Unchanged. They test the limit on idle workers, and the memory limit has its own test. |
 
 ## Four tests of `test_stored_job_files.py`
 
