@@ -7,12 +7,11 @@
 **Cause.** The free space lacks what a run has written, and its whole reservation is subtracted too, as in admission.
 
 **Fix.** While a command run has started and under 32 GiB are unreserved, the first live holder of each run lowers its `storage_bytes` to the estimate for its unsaved slices.
-Checkpoints and diagnostics stay reserved in full.
 
 **Rejected.** Counting half of each reservation, or exempting small runs: an ensemble would take reserved space again. Lowering every reservation all the time: that is a register version
 per run and 5 s in nights with ample space.
 
 **Cost.** That version, under this condition only. The command run waits up to 5 s longer than necessary. The free space of another node is up to about 2 s older than the reservation, so what
-is written in that time can be counted as free. Admission still counts the whole reservations unless they have been lowered.
+is written in that time can be counted as free. Admission still counts the whole reservations unless they have been lowered ([hang-793](hang-793-used-space-stays-reserved.md)).
 
 **Test.** `test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation`.

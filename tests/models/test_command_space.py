@@ -97,8 +97,20 @@ def test_urgent_run_uses_an_idle_slot_after_tmpdir_was_briefly_full(
     cluster.wait_for_state(submit_script("urgent", ":", "urgent"), "complete")
 
 
+SNAPSHOT_KEYS = {
+    "steps": 28 * 28,
+    "splitting": False,
+    "model": {"grid": [32, 32, 8]},
+    "output": {"snapshots": "1 step"},
+    "cost": {"mode": "sleep", "step_cost_us": 8000},
+}
+
+
+@pytest.mark.parametrize(
+    ("keys", "min_mib_per_slice"), [({}, 4), (SNAPSHOT_KEYS, 3)], ids=["states", "snapshots"]
+)
 def test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
+    start_cluster: Callable[..., Cluster], keys: dict, min_mib_per_slice: int, tmp_path: Path
 ) -> None:
     cluster = start_cluster(2, "--solve-slots", 2, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, 0, 1)
@@ -107,13 +119,12 @@ def test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation(
     cluster.run("hold", run_id)
     job = {"steps": 28, "slices": 28, "tolerance": 0, "model": {"grid": [128, 128, 8]}}
     job |= {"cost": {"mode": "sleep", "step_cost_us": 200_000}}
-    reserving_id = cluster.submit_by_http(job)
+    reserving_id = cluster.submit_by_http(job | keys)
     cluster.wait_for_slices(reserving_id, 22)
     cluster.run("hold", reserving_id)
     cluster.run("release", run_id)
     cluster.wait_for_state(run_id, "complete")
 
-    # Each unsaved slice keeps its four states of 1 MiB.
     unsaved_count = 28 - cluster.get_status(reserving_id)["accepted_count"]
     status = cluster.send_request(0, "GET", "/v1/cluster").body
-    assert status["reserved_disk_bytes"] >= 4 * unsaved_count * faults.MIB
+    assert status["reserved_disk_bytes"] >= min_mib_per_slice * unsaved_count * faults.MIB

@@ -19,7 +19,7 @@ uint64_t compute_owner_hash(const pb::RunSummary& summary) {
 
 void OwnerTurns::add_run(const pb::RunSummary& summary) {
   highest_turn_ = std::max(highest_turn_, summary.turn_number());
-  if (summary.turn_owner_hash() == 0 || is_active(summary)) return;
+  if (summary.turn_owner_hash() == 0 || (is_active(summary) && !summary.awaits_resume())) return;
   int64_t& turn = latest_turns_[summary.turn_owner_hash()];
   turn = std::max(turn, summary.turn_number());
 }

@@ -18,8 +18,8 @@ class OwnerTurns {
   void assign_submission_turn(pb::RunSummary& summary) const;
   // Sets turn_number and turn_owner_hash of a run that starts. `summary` has its index entry.
   void assign_start_turn(pb::RunSummary& summary) const;
-  // The later of a queued run's submission and its owner's latest start of a run that has ended.
-  // Active runs do not count, or one start would reorder the other runs that are due.
+  // The later of a queued run's submission and its owner's latest start of a run that has ended or
+  // been held. Started runs do not count, or one start would reorder the other runs that are due.
   int64_t get_latest_turn(const pb::RunSummary& summary) const;
 
  private:

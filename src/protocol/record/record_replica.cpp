@@ -208,8 +208,12 @@ void RecordReplica::handle_tick() {
 
 void RecordReplica::release_used_reservation() {
   const pb::RunSummary& summary = state_.get_summary();
+  const int saved_count = std::min(state_.get_saved_count(), sync_.get_confirmed_count());
+  int64_t diagnostics_bytes = 0;
+  for (const pb::SavedSlice& slice : std::span(state_.get_slices()).first(saved_count))
+    diagnostics_bytes += slice.certificate().diagnostics().size_bytes();
   const int64_t size_bytes =
-      estimate_remaining_bytes(state_.get_job(), sync_.get_confirmed_count());
+      estimate_remaining_bytes(state_.get_job(), saved_count, diagnostics_bytes);
   if (!is_created(summary) || !is_active(summary) || size_bytes >= summary.storage_bytes() ||
       !decisions_.empty() || !sync_.is_caught_up() || !is_acting_holder()) {
     return;

@@ -26,6 +26,26 @@ constexpr int64_t kUnthinnedSizeBytes = int64_t{8} << 30;
 // coarse output each. The last fine output is the saved one.
 constexpr int64_t kIteratedSegmentStateCountPerSlice = 6;
 
+// For the last `slice_count` slices, whose diagnostics have `diagnostics_bytes`.
+int64_t estimate_suffix_bytes(const pb::Problem& problem, int64_t slice_count,
+                              int64_t diagnostics_bytes) {
+  const int64_t iterated_count = std::min(count_iterated_slices(problem), slice_count);
+  int64_t state_count = kSavedStateCountPerSlice * slice_count;
+  if (problem.scheme().has_latency()) {
+    state_count += kLatencyCheckpointStateCount * iterated_count;
+  } else if (!problem.scheme().has_single_sweep() &&
+             get_segment_count(problem) == problem.slice_count()) {
+    state_count += kIteratedCheckpointStateCount * iterated_count;
+  }
+  if (problem.scheme().has_secant()) state_count += kSecantMapStateCount * iterated_count;
+  int64_t diagnostics_count = kDiagnosticsCopyCount;
+  if (!problem.scheme().has_single_sweep() && get_segment_count(problem) < problem.slice_count()) {
+    state_count += kIteratedSegmentStateCountPerSlice * iterated_count;
+    diagnostics_count += kDiagnosticsCopyCount;
+  }
+  return state_count * problem.state_size_bytes() + diagnostics_count * diagnostics_bytes;
+}
+
 }  // namespace
 
 int64_t count_iterated_slices(const pb::Problem& problem) {
@@ -36,22 +56,7 @@ int64_t count_iterated_slices(const pb::Problem& problem) {
 }
 
 int64_t estimate_storage_bytes(const pb::Problem& problem) {
-  int64_t state_count = kSavedStateCountPerSlice * problem.slice_count();
-  if (problem.scheme().has_latency()) {
-    state_count += kLatencyCheckpointStateCount * count_iterated_slices(problem);
-  } else if (!problem.scheme().has_single_sweep() &&
-             get_segment_count(problem) == problem.slice_count()) {
-    state_count += kIteratedCheckpointStateCount * count_iterated_slices(problem);
-  }
-  if (problem.scheme().has_secant())
-    state_count += kSecantMapStateCount * count_iterated_slices(problem);
-  int64_t diagnostics_count = kDiagnosticsCopyCount;
-  if (!problem.scheme().has_single_sweep() && get_segment_count(problem) < problem.slice_count()) {
-    state_count += kIteratedSegmentStateCountPerSlice * count_iterated_slices(problem);
-    diagnostics_count += kDiagnosticsCopyCount;
-  }
-  return state_count * problem.state_size_bytes() +
-         diagnostics_count * problem.output_plan().size_bytes();
+  return estimate_suffix_bytes(problem, problem.slice_count(), problem.output_plan().size_bytes());
 }
 
 int64_t estimate_storage_bytes(const pb::Job& job) {
@@ -69,11 +74,14 @@ int64_t estimate_storage_bytes(const pb::Job& job) {
                                   kUnthinnedSizeBytes);
 }
 
-int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count) {
+int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count,
+                                 int64_t saved_diagnostics_bytes) {
   const pb::Problem& problem = job.problem();
-  return std::min(estimate_storage_bytes(job),
-                  estimate_storage_bytes(problem) -
-                      kSavedStateCountPerSlice * saved_count * problem.state_size_bytes());
+  const int64_t diagnostics_bytes =
+      std::max<int64_t>(problem.output_plan().size_bytes() - saved_diagnostics_bytes, 0);
+  return std::min(
+      estimate_storage_bytes(job),
+      estimate_suffix_bytes(problem, problem.slice_count() - saved_count, diagnostics_bytes));
 }
 
 int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {

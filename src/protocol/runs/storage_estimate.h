@@ -16,8 +16,10 @@ int64_t estimate_storage_bytes(const pb::Problem& problem);
 // The same, for a job whose run may release states while it is running.
 int64_t estimate_storage_bytes(const pb::Job& job);
 
-// What the job's run may still add to the disks once it has `saved_count` saved slices.
-int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count);
+// What the job's run may still add to the disks once it has `saved_count` saved slices, whose
+// diagnostics have `saved_diagnostics_bytes`.
+int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count,
+                                 int64_t saved_diagnostics_bytes);
 
 // The total of all nodes once the run is complete and, if keep_every_slices > 1, thinned.
 int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices);

@@ -148,6 +148,18 @@ TEST(QueueTest, DeletedRunsStillCountAsTurnsAfterARestart) {
   EXPECT_EQ(list_starting_owners(scenario, 5, make_delete_request), "bcabc");
 }
 
+TEST(QueueTest, StartedRunsThatAreHeldCountAsTurns) {
+  Scenario scenario(make_single_start_options());
+  for (const std::string owner : {"a", "b"}) submit_runs(scenario, 3, owner);
+  const auto make_hold_request = [](const std::string& run_id) {
+    pb::ClientRequest request;
+    request.mutable_update_run()->set_run_id(run_id);
+    request.mutable_update_run()->mutable_control()->set_is_held(true);
+    return request;
+  };
+  EXPECT_EQ(list_starting_owners(scenario, 6, make_hold_request), "ababab");
+}
+
 TEST(QueueTest, StreamOfNewOwnersStarvesNoEarlierOwner) {
   Scenario scenario(make_single_start_options());
   submit_runs(scenario, 2, "a");
