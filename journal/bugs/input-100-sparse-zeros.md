@@ -20,6 +20,8 @@ The distance to the nearest neighbouring value: a true zero between ice at -6 °
 
 An island of zeros in water of 4 °C, or in a flux, is now found by the step at its rim, as in [input-11](input-11-constant-on-land.md).
 
-**Remains.** A single zero, or a patch in water within 2 K of 0 °C, which rounded polar data has too. A current of 0 means the same as a missing one, except in the mean of a coastal cell.
+Zeros of a flux at the grid's edge, or in one row, may be the night, and need a step of 70 W/m² per degree of the file's cells, twice that of a sunrise.
+
+**Remains.** A smaller step, a single zero, or a patch in water within 2 K of 0 °C, which rounded polar data has too. A current of 0 means the same as a missing one, except in the mean of a coastal cell.
 
 **Test.** `test_island_of_zeros_in_a_flux_needs_a_key` and those of input-11.

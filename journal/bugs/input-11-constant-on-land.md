@@ -16,6 +16,8 @@ temperature that lies over 5 K below most of its rim.
 
 **Rejected.** Any plateau: a warm block is a common idealized start. Forcing too: a surface temperature may be that of ice, and the job's land is checked anyway.
 
-**Remains.** Land of -1 beside water of 2 °C, or of a positive value. A polar file or an idealized one can have the same bytes.
+A later review, by a model, showed that -1.8 and 1 °C still passed in water of 22 °C, as did one row. Any plateau under 5 °C, and one row, now need the key if the step exceeds 10 K.
+
+**Remains.** Land of -1 beside water of 2 °C, of 5 °C or more, in uniform water, or in a level that also has missing values. A polar file or an idealized one can have the same bytes.
 
 **Test.** `test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key` and `test_patch_that_may_be_water_is_data` in `tests/netcdf/test_land_values.py`.

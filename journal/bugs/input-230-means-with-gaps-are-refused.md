@@ -13,3 +13,8 @@ series (see input-310). The last has two readings, so a calendar `convention` is
 **Cost.** Weekly means in the middle of a daily series, with the same `cell_methods`, are read as days between gaps, which needs `max_gap_days`.
 
 **Test.** `test_records_between_gaps_keep_their_length` in `tests/netcdf/test_safe_advice.py`.
+
+## Energies
+
+With `period_s = "interval"`, such a weekly sum was divided by one day. `check_interval_gaps` now refuses that key for stamps at the start or end beside a gap, and asks for a number or for bounds.
+A series of equal sums with gaps thus needs its period as a number. Longer means are still dated as short ones. Test: `test_energy_beside_a_gap_needs_its_period_or_bounds`.

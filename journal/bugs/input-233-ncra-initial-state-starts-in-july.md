@@ -13,6 +13,8 @@ no key again.
 **Rejected.** A key after every `ncra`: the mean of a month's days and that of three Januaries have one reading. Testing a lone stamp: a shifted
 February lies exactly in mid-August.
 
-**Cost.** An only record whose history has no years in its file names still takes its stamp's month.
+A mean of several files whose names have no four digits may be of any years, and now needs `start_date` too (`test_mean_of_januaries_in_another_month_needs_start_date`).
+
+**Cost.** The mean of one month's days from such files needs that key. An only record from one file, or from numbered files, still takes its stamp's month: that is how the mean of one month is usually made.
 
 **Test.** `test_initial_state_of_ncra_does_not_start_in_july` in `tests/netcdf/test_safe_advice.py`.

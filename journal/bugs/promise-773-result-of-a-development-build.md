@@ -6,5 +6,5 @@
 
 **Cause.** That build calls itself 0.6.0, and wrote no checksum. HDF5 also removes the checksum when it edits a file, so the two look alike.
 
-**Kept, as a cost.** No release wrote such files, nothing is lost, and the error now names both causes. A new attribute would tell them apart, but would be in every result for good.
+**Kept, as a cost.** It is not listed as a known issue: no release wrote such files, nothing is lost, and the error now names both causes. A new attribute would tell them apart, but would be in every result for good.
 There is no test, since it needs the earlier programs.

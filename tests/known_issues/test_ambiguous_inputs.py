@@ -71,14 +71,13 @@ def test_own_monthly_mean_of_hourly_energies_is_no_era5_product(solver: CommandS
 
 
 @known_issue("input-230")
-def test_weekly_sum_among_daily_sums_keeps_its_length(solver: CommandSolver) -> None:
+def test_weekly_mean_among_daily_means_applies_at_its_centre(solver: CommandSolver) -> None:
     days = np.r_[0:20, 26, 33, 40:60]
-    energies = 100 * 86400 * np.diff(days, prepend=-1)
-    stamps = np.datetime64("2019-01-01") + days
-    dataset = make_records(stamps, energies, units="J m-2", positive="down")
-    inputs = write_flux(solver, dataset, time_stamp="end", period_s="interval", max_gap_days=8)
-    flux = read_flux(solver, inputs, "2019-01-30")[0]
-    assert_promise(flux == 100, flux)
+    centres = days - np.diff(days, prepend=-1) / 2
+    dataset = make_records(np.datetime64("2019-01-01") + days, centres / 2)
+    solver.write_input(dataset)
+    temperature = solver.read_forcing("2019-01-30", time_stamp="end", max_gap_days=8)
+    assert_promise(abs(temperature - 29 / 2) < 0.1, temperature)
 
 
 @known_issue("input-231")
@@ -107,7 +106,7 @@ def test_night_reaches_a_bay_beside_a_wider_coast(solver: CommandSolver) -> None
 
 @known_issue("input-233")
 def test_mean_of_januaries_without_years_in_its_history_starts_in_january(tmp_path: Path) -> None:
-    dataset = make_records(["2000-07-17"], [10]).assign_attrs(history="ncra a.nc b.nc input.nc")
+    dataset = make_records(["2000-07-17"], [10]).assign_attrs(history="ncra all.nc input.nc")
     result, _ = read_initial_state(tmp_path, dataset, {"convention": "monthly-means"})
     assert_promise(result.time.values[0].month == 1, result.time.values)
 

@@ -54,6 +54,31 @@ def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_
     assert read_flux(solver, inputs, date)[0] == pytest.approx(100)
 
 
+def test_energy_beside_a_gap_needs_its_period_or_bounds(tmp_path: Path) -> None:
+    solver = CommandSolver(tmp_path)
+    attributes = {"units": "J m-2", "positive": "down"}
+
+    def write_sums(days: np.ndarray, period_s: object) -> dict[str, object]:
+        stamps = np.datetime64("2020-02-10") + days
+        dataset = make_records(stamps, np.full(len(days), 100 * 86400), **attributes)
+        return write_flux(solver, dataset, time_stamp="end", period_s=period_s, max_gap_days=8)
+
+    days = np.r_[0:20, 26, 33, 40:60]
+    model = STILL_LAYER | {"start_date": "2020-03-10", "inputs": write_sums(days, "interval")}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model=model)
+    process = Client().run("inputs", job_path, exit_code=2)
+    assert "two readings" in process.stdout + process.stderr
+    assert read_flux(solver, write_sums(days, 86400), "2020-03-10")[0] == pytest.approx(100)
+    # A leap day is no gap.
+    inputs = write_sums(np.arange(60), "interval")
+    assert read_flux(solver, inputs, "2020-03-10")[0] == pytest.approx(100)
+    stamps = np.datetime64("2020-02-10") + days
+    lengths = np.diff(days, prepend=-1)
+    dataset = make_records(stamps, 100 * 86400 * lengths, [stamps - lengths, stamps], **attributes)
+    inputs = write_flux(solver, dataset, period_s="interval", max_gap_days=8)
+    assert read_flux(solver, inputs, "2020-03-10")[0] == pytest.approx(100)
+
+
 @pytest.mark.parametrize(
     ("stamp", "history"),
     [
@@ -69,6 +94,7 @@ def test_energy_of_longer_forecast_steps_is_not_doubled(tmp_path: Path, spacing_
         ("2001-07-17", "ncra -d XAX,10.,20. a.nc b.nc\nncrcat t_200101.nc t_200201.nc a.nc"),
         ("2001-07-17", "ncra a.nc b.nc\ncdo select,name=thetao t_200101.nc t_200201.nc a.nc"),
         ("2000-07-17", "ncra v20200315_2000.nc v20200315_2001.nc input.nc"),
+        ("2000-07-17", "ncra a.nc b.nc input.nc"),
     ],
 )
 def test_mean_of_januaries_in_another_month_needs_start_date(

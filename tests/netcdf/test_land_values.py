@@ -198,7 +198,8 @@ RAMP = np.arange(40) / 10
 
 
 @pytest.mark.parametrize(
-    ("water", "value", "size"), [(4, 0, 3), (20 + RAMP, -1, 15), (1 + RAMP, -9, 2)]
+    ("water", "value", "size"),
+    [(4, 0, 3), (20 + RAMP, -1, 15), (1 + RAMP, -9, 2), (22 + RAMP, -1.8, 4), (22 + RAMP, 1, 4)],
 )
 def test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key(
     tmp_path: Path, water: np.ndarray | float, value: float, size: int
@@ -238,6 +239,27 @@ def test_island_of_zeros_in_a_flux_needs_a_key(solver: CommandSolver) -> None:
     flux = solver.write_input(make_field_with_patch(-100, 0), units="W/m2", positive="down")
     inputs = write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
     select_choices(solver.read_refusal(inputs), missing_value=[0])
+
+
+def test_row_of_one_value_in_warm_water_needs_a_key(tmp_path: Path) -> None:
+    dataset = make_field_with_patch(22 + RAMP, -1, size=0)
+    dataset.thetao[0, 10, 10:15] = -1
+    select_choices(read_initial_state(tmp_path, dataset, exit_code=2)[1], missing_value=[-1])
+
+
+@pytest.mark.parametrize("cells", [np.s_[:3, :3], np.s_[10, 10:15]], ids=["edge", "row"])
+def test_zeros_at_an_edge_or_in_a_row_need_a_key_only_beside_a_large_flux(
+    solver: CommandSolver, cells: tuple[slice, ...]
+) -> None:
+    def write_inputs(flux_w_m2: float) -> dict[str, object]:
+        dataset = make_field_with_patch(flux_w_m2, 0, size=0)
+        dataset.thetao[(0, *cells)] = 0
+        axis = np.arange(0.5, 40)
+        flux = solver.write_input(dataset, units="W/m2", positive="down")
+        return write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
+
+    select_choices(solver.read_refusal(write_inputs(200)), missing_value=[0])
+    solver.compute_surface(write_inputs(60), dt_s=410)
 
 
 @pytest.mark.parametrize("resolution_degrees", [0.5, 0.3])

@@ -49,7 +49,7 @@ def solve_job(directory, model, *options, exit_code=0, **keys):
     )
     # A solve that takes over 2 s also prints progress bars.
     messages = re.sub(r"(?m)^\w+ \[[#.]+\] \d+/\d+\n", "", process.stderr)
-    return (None if exit_code else xarray.load_dataset(result_path)), messages
+    return (None if process.returncode else xarray.load_dataset(result_path)), messages
 
 
 def read_initial_state(directory, dataset, input_keys=None, exit_code=0, **model):

@@ -102,6 +102,11 @@ struct CommandPaths {
 };
 
 // `words` are a command of NCO or CDO. Without an output option, the last file is the output.
+bool has_four_digits(const std::string& path) {
+  static const std::regex kPattern("[0-9]{4}");
+  return std::regex_search(path, kPattern);
+}
+
 CommandPaths parse_command_paths(const std::vector<std::string>& words) {
   CommandPaths paths;
   bool is_output = false;
@@ -243,6 +248,9 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
     if (is_mean || (is_concatenation && !selects_times))
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
+    // Such files may be of any years.
+    has_fractional_year |=
+        is_mean && paths.inputs.size() > 1 && std::ranges::none_of(paths.inputs, has_four_digits);
     if (!selects_times) averaged_paths.insert(paths.inputs.begin(), paths.inputs.end());
   }
   if (has_stride) return RecordAveraging::kStrided;

@@ -14,7 +14,7 @@ enum class TimeMethod { kUndeclared, kInstant, kStatistic };
 
 // Whether NCO has averaged records, and with them their stamps and bounds. A stride of a year
 // selects, for example, all Januaries. With kFractionalYear, the names of the averaged files repeat
-// in years whose mean is no integer.
+// in years whose mean is no integer, or several names have no year.
 enum class RecordAveraging { kNone, kUnstrided, kFractionalYear, kStrided };
 
 struct Direction {

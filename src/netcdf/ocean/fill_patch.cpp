@@ -12,6 +12,10 @@ namespace {
 constexpr double kZeroTolerance = 1e-4;
 constexpr double kEqualityTolerance = 1e-11;
 constexpr Interval kFreezingRangeDegC = {-2.05, -1.6};
+constexpr double kMaxFillTemperatureDegC = 5;
+// No ice edge has the first around most of a patch, and the second is twice that of a sunrise.
+constexpr double kLargeStepK = 10;
+constexpr double kLargeStepWM2PerDegree = 70;
 
 struct Patch {
   std::vector<size_t> cells;
@@ -61,19 +65,20 @@ double get_min_step(const OceanFieldType& type, double value, bool has_missing_v
   if (type.quantity == Quantity::kHeatFlux) return value == 0 && !has_missing_value ? 35 : 0;
   if (std::abs(value) < kZeroTolerance) return 2;
   if (type.can_vary_in_time || has_missing_value) return 0;
-  return value < 0 && !kFreezingRangeDegC.contains(value) ? 5 : 0;
+  if (value < 0 && !kFreezingRangeDegC.contains(value)) return 5;
+  return value < kMaxFillTemperatureDegC ? kLargeStepK : 0;
 }
 
-bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double min_step) {
+bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double min_step,
+                   double large_step) {
   const std::vector<double>& rim = patch.rim_values;
-  if (patch.cells.size() < 4 || !patch.has_several_rows || !patch.has_several_columns ||
-      rim.empty() || std::ranges::any_of(rim, is_missing)) {
+  if (patch.cells.size() < 4 || rim.empty() || std::ranges::any_of(rim, is_missing) ||
+      (std::abs(value) >= kZeroTolerance && std::set(rim.begin(), rim.end()).size() < 3)) {
     return false;
   }
-  if (quantity == Quantity::kHeatFlux
-          ? patch.is_on_edge
-          : value <= -kZeroTolerance && std::set(rim.begin(), rim.end()).size() < 3) {
-    return false;
+  if (!patch.has_several_rows || !patch.has_several_columns ||
+      (quantity == Quantity::kHeatFlux && patch.is_on_edge)) {
+    min_step = large_step;
   }
   // A temperature above those around it may be that of melting ice.
   const auto is_step = [&](double other) {
@@ -89,6 +94,16 @@ std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const Targe
                                          const FileCellSize& file_cell_size) {
   if (type.is_on_edges || type.quantity == Quantity::kSpeed) return std::nullopt;
   const size_t nx = grid[kLongitude].size(), level_size = nx * grid[kLatitude].size();
+  double file_cell_degrees = 1;
+  for (const auto& [kind, count] : {std::pair(kLongitude, file_cell_size.column_count),
+                                    std::pair(kLatitude, file_cell_size.row_count)}) {
+    if (grid[kind].size() < 2) continue;
+    file_cell_degrees =
+        std::max(file_cell_degrees, (grid[kind][1] - grid[kind][0]) * static_cast<double>(count));
+  }
+  const double large_step = type.quantity == Quantity::kHeatFlux
+                                ? kLargeStepWM2PerDegree * file_cell_degrees
+                                : kLargeStepK;
   for (size_t offset = 0; offset < records.size(); offset += level_size) {
     const std::span level = records.subspan(offset, level_size);
     const size_t first_point = offset % water.size();
@@ -99,7 +114,7 @@ std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const Targe
       const double min_step = get_min_step(type, level[cell], has_missing_value);
       if (min_step == 0) continue;
       const Patch patch = collect_patch(level, nx, cell, file_cell_size, is_visited);
-      if (is_fill_patch(type.quantity, patch, level[cell], min_step))
+      if (is_fill_patch(type.quantity, patch, level[cell], min_step, large_step))
         return FillPatch{level[cell], first_point + cell, patch.cells.size()};
     }
   }

@@ -64,6 +64,31 @@ InputError request_period(const InputOptions& options, std::span<const SelectedR
           remedy};
 }
 
+// A stamp at the start or end beside a gap has the usual length, which a longer record would not.
+InputResult<void> check_interval_gaps(const InputOptions& options,
+                                      std::span<const SelectedRecord> records) {
+  constexpr double kMinGapRatio = 1.6;
+  constexpr double kMinMonthDays = 27;  // Months have no period_s.
+  if (options.time_reading != TimeReading::kStampAtStart &&
+      options.time_reading != TimeReading::kStampAtEnd) {
+    return {};
+  }
+  const auto gap = std::ranges::adjacent_find(records, [](const auto& earlier, const auto& later) {
+    const double days = std::max(earlier.centre.get_width_days(), later.centre.get_width_days());
+    return days < kMinMonthDays && 365 * (later.time - earlier.time) > kMinGapRatio * days;
+  });
+  if (gap == records.end()) return {};
+  InputError error = request_period(options, records);
+  std::erase_if(error.choices,
+                [](const KeyChoice& choice) { return choice.value == R"("interval")"; });
+  error.message = fmt::format(
+      "period_s = \"interval\" has two readings: records are absent after {}, or one beside that "
+      "gap is longer",
+      gap->date);
+  error.remedy = "If the records differ in length, give them time bounds, and remove time_stamp.";
+  return error;
+}
+
 class ConversionPlanner {
  public:
   explicit ConversionPlanner(InputPlan& plan) : plan_(plan) {}
@@ -161,6 +186,7 @@ class ConversionPlanner {
          std::ranges::count(plan_.records, 0, &SelectedRecord::get_interval_s) > 0)) {
       return request_period(options, plan_.records);
     }
+    if (!options.period_s) RETURN_IF_ERROR(check_interval_gaps(options, plan_.records));
     add_decision("period", {options.period_s ? fmt::format("divided by {:g} s", *options.period_s)
                                              : "divided by each record's interval",
                             options.key_sources.at("period_s")});
