@@ -37,3 +37,7 @@ until all ancestors have ended would make a branch of a held spin-up wait foreve
 
 **A second look at that argument.** It holds for a fetched file, for a continuation that has expired, and for what 0.5.0 deleted. It is no proof for a confirmed delivery whose run is still stored:
 its holder could keep reading the unfinished ancestors, and rewrite the store's metadata. That needs a delivery state after "confirmed", and a rule for a store that the user has since moved or changed. It has not been attempted.
+
+**Deleted retries and sources.** A deleted retry with its own request ID was forgotten at a restart, and a continuation did not see the retry of a deleted predecessor.
+The tombstone of an incomplete retry now names its source. The answer for a deleted run has the disproving failure of any retry that shares its slices.
+`RetryIndexTest.TombstonesKeepTheDisproofOfARetry` and the end of `test_failed_retry_withdraws_the_bounds_of_its_source` show it.

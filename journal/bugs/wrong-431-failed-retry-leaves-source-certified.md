@@ -10,7 +10,6 @@
 
 **Rejected.** Asking for the default retry's ID: with a node down, an unknown ID is unavailable, so every cancelled run would be. Writing the failure into the source's register, which needs a second decision that survives crashes.
 
-**Cost.** The source learns of the failure with the catalog's gossip. What remains is listed as wrong-151: a tombstone names no source, so a deleted retry with its own request ID is forgotten at a restart, and a continuation
-does not see the retry of a deleted predecessor.
+**Cost.** The source learns of the failure with the catalog's gossip. [wrong-151](wrong-151-disproved-bounds.md) has the fix for deleted runs.
 
 **Test.** `test_failed_retry_withdraws_the_bounds_of_its_source`.

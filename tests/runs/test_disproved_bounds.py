@@ -160,6 +160,9 @@ def test_failed_retry_withdraws_the_bounds_of_its_source(cluster: Cluster, tmp_p
     cluster.wait_for_state(retry_id, "failed")
     for run_id in (first_id, later_id):
         wait_until(lambda run_id=run_id: cluster.get_status(run_id)["error_bound"] == NO_BOUND)
+    for run_id in (retry_id, first_id):
+        cluster.run("delete", run_id)
+        assert cluster.get_status(later_id)["error_bound"] == NO_BOUND
 
 
 @pytest.mark.parametrize("bound", ["np.inf", "1e300"])

@@ -172,6 +172,10 @@ bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);
   value.mutable_summary()->set_is_deleted(true);
   value.mutable_summary()->set_disproving_failure_code(get_disproving_failure_code(value));
+  if (const pb::RetrySource& source = value.definition().job().retry_source();
+      source.reused_slice_count() > 0 && value.summary().state() != pb::RUN_STATE_COMPLETE) {
+    value.mutable_summary()->set_deleted_retry_source_id(source.run_id());
+  }
   const pb::DataSet& data_set = value.definition().data_set();
   value.mutable_summary()->set_deleted_import_id(data_set.has_access_token()
                                                      ? compute_import_id(data_set.access_token())

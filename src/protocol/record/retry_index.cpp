@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "common/run_id.h"
+#include "protocol/core/failure.h"
+#include "scheme/certificate/disproof.h"
 
 namespace parareal {
 
@@ -20,6 +22,8 @@ void RetryIndex::add_summary(const pb::RunSummary& summary) {
       (summary.state() == pb::RUN_STATE_FAILED || summary.state() == pb::RUN_STATE_CANCELLED)) {
     retry_ids_[source.run_id()].insert(summary.run_id());
   }
+  if (!summary.deleted_retry_source_id().empty())
+    retry_ids_[summary.deleted_retry_source_id()].insert(summary.run_id());
 }
 
 std::set<std::string> RetryIndex::list_ended_retries(const std::string& run_id,
@@ -30,7 +34,7 @@ std::set<std::string> RetryIndex::list_ended_retries(const std::string& run_id,
   for (const std::string& source_id : source_ids) {
     if (const auto entry = retry_ids_.find(source_id); entry != retry_ids_.end())
       run_ids.insert(entry->second.begin(), entry->second.end());
-    // A tombstone names no source, but the default request ID of a retry does.
+    // A tombstone of format 5 names no source, but the default request ID of a retry does.
     for (const pb::RunSummary* retry =
              catalog_.find(compute_run_id(format_retry_request_id(source_id)));
          retry != nullptr;
@@ -53,6 +57,34 @@ void RetryIndex::add_ended_retries(pb::RunStatus& run) const {
   }
 }
 
+std::string RetryIndex::find_retry_failure_code(const std::string& run_id) const {
+  std::vector<std::string> source_ids = {run_id};
+  // The tombstone may not have reached this node yet.
+  if (const pb::RunSummary* summary = catalog_.find(run_id)) {
+    if (summary->state() == pb::RUN_STATE_COMPLETE) return "";
+    if (!summary->deleted_retry_source_id().empty())
+      source_ids.push_back(summary->deleted_retry_source_id());
+  }
+  std::string result;
+  std::set<std::string> visited_ids = {run_id};
+  for (size_t index = 0; index < source_ids.size(); ++index) {
+    for (const std::string& retry_id : list_ended_retries(source_ids[index], {})) {
+      const pb::RunSummary* retry = catalog_.find(retry_id);
+      if (retry == nullptr || !visited_ids.insert(retry_id).second) continue;
+      source_ids.push_back(retry_id);
+      const std::string& code = retry->is_deleted()
+                                    ? retry->disproving_failure_code()
+                                    : retry->index_entry().disproving_failure_code();
+      // duplicate_run concerns the retry's request ID, not its slices.
+      if (!code.empty() && code != make_duplicate_run_failure().code() &&
+          !disproves_bound(result, /*error_bound=*/0)) {
+        result = code;
+      }
+    }
+  }
+  return result;
+}
+
 bool RetryIndex::rules_out_disproof(const std::string& run_id) const {
   std::vector<std::string> pending_ids = {run_id};
   std::set<std::string> visited_ids = {""};
@@ -62,6 +94,7 @@ bool RetryIndex::rules_out_disproof(const std::string& run_id) const {
     if (!is_new) continue;
     const pb::RunSummary* summary = catalog_.find(*id);
     if (summary == nullptr || !summary->disproving_failure_code().empty()) return false;
+    if (summary->is_deleted() && !find_retry_failure_code(*id).empty()) return false;
     if (summary->is_deleted()) continue;
     if (is_active(*summary) || !summary->has_index_entry()) return false;
     const pb::RunIndexEntry& entry = summary->index_entry();

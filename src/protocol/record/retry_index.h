@@ -22,6 +22,8 @@ class RetryIndex {
   // without a disproving failure. An outcome is final, so an outdated catalog can only miss a
   // retry.
   bool rules_out_disproof(const std::string& run_id) const;
+  // The failure of a retry that disproves the slices of a deleted, incomplete run, or "".
+  std::string find_retry_failure_code(const std::string& run_id) const;
 
  private:
   // Of the run and of `source`, its own source. May include the run.

@@ -5,6 +5,7 @@
 #include "common/run_id.h"
 #include "protocol/context/test_cluster.h"
 #include "protocol/queue/index_entry.h"
+#include "protocol/record/register_changes.h"
 
 namespace parareal {
 namespace {
@@ -71,6 +72,29 @@ TEST_F(RetryIndexTest, DisprovedRetryLeavesItsSourceAndOtherRetriesInDoubt) {
   publish_run(make_retry("second", "error_bound_contradicted", "source"));
   EXPECT_FALSE(rules_out_disproof("source"));
   EXPECT_FALSE(rules_out_disproof("first"));
+}
+
+// The index has never seen these runs before their deletion, as after a restart.
+TEST_F(RetryIndexTest, TombstonesKeepTheDisproofOfARetry) {
+  const auto publish_tombstone = [this](pb::Register value) {
+    ASSERT_TRUE(set_deleted(value, /*wall_time_ms=*/1));
+    value.mutable_summary()->set_version(3);
+    publish_run(value);
+  };
+  const auto find_code = [this](const std::string& name) {
+    return retries_.find_retry_failure_code(compute_run_id(name));
+  };
+  publish_run(make_run("source", pb::RUN_STATE_CANCELLED));
+  publish_tombstone(make_retry("first", "worker_failure", "source"));
+  publish_tombstone(make_retry("duplicate", "duplicate_run", "first"));
+  EXPECT_EQ(find_code("first"), "");
+  publish_tombstone(make_retry("second", "error_bound_contradicted", "first"));
+  EXPECT_FALSE(rules_out_disproof("source"));
+  publish_tombstone(make_run("source", pb::RUN_STATE_CANCELLED));
+  for (const char* name : {"source", "first"}) {
+    EXPECT_EQ(find_code(name), "error_bound_contradicted") << name;
+    EXPECT_FALSE(rules_out_disproof(name)) << name;
+  }
 }
 
 }  // namespace

@@ -301,6 +301,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
   summary.clear_deleted_submitted_at_ms();
   summary.clear_deleted_import_id();
   summary.clear_disproving_failure_code();
+  summary.clear_deleted_retry_source_id();
   const SliceMerge slices = merge_slices(evidence, views, kept_views, chosen, all_evidence, run);
 
   Views same_views;

@@ -118,7 +118,14 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kDataSet:
       return data_sets_.handle_request(request.data_set(), handler);
     case pb::ClientRequest::kGetRun:
-      return route_request(context_, request.get_run().run_id(), request, std::move(handler));
+      return route_request(
+          context_, request.get_run().run_id(), request,
+          [this, run_id = request.get_run().run_id(),
+           handler = std::move(handler)](pb::ClientResponse response) {
+            if (response.is_run_deleted() && response.disproving_failure_code().empty())
+              response.set_disproving_failure_code(retries_.find_retry_failure_code(run_id));
+            handler(std::move(response));
+          });
     case pb::ClientRequest::kCancelRun:
       return route_request(context_, request.cancel_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kUpdateRun:
