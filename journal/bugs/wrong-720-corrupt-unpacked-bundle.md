@@ -15,7 +15,8 @@ files is hashed before nearly every result. A worker that finds damage removes t
 
 | Option | Why not |
 |---|---|
-| Hash before each result | A layer may have 8 GiB, and a solve may take milliseconds. |
+| Hash at every check | Built and measured with `run --nodes 2`, twice each. 32 trivial Python slices took 7.7 and 9.2 s instead of 3.6 and 4.1 s. 8 trivial command slices with a file of 500 MB took 20 s instead of 4.0 and 5.3 s. It ends the bug, but was not kept: its effect on hedges, gangs and timeouts with layers of several GB is untested. |
+| Hash once before a slice is saved, on each node that contributed to it | That would bound the cost, and is the fix to try. It needs a new step of the protocol, and was not built. |
 | Hash only if the device has read since | Any blob or other program makes it read, and NFS, overlayfs and Btrfs have no such counter. |
 | Hash only if the model has read from the disk | Another worker may have read the damaged page into the cache. |
 | `syncfs` after unpacking, for the form of a failed write-back | It waits for all other writes to that file system, before each new model. It was not built. |
