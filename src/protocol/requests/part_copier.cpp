@@ -39,6 +39,15 @@ std::vector<std::string> choose_copy_nodes(const Membership& membership, const D
     names.push_back(std::move(*best));
     candidates.erase(best);
   }
+  // A node with bad links is the last resort for a required copy that other nodes have failed.
+  if (excluded_names.empty() || has_required_copies(membership, names)) return names;
+  for (std::string& name : rank_part_nodes(membership, digest)) {
+    if (membership.is_eligible_despite_links(name) && membership.has_bad_links(name) &&
+        !excluded_names.contains(name) && get_domain_count(name) == 0) {
+      names.push_back(std::move(name));
+      break;
+    }
+  }
   return names;
 }
 
