@@ -17,6 +17,7 @@ namespace {
 constexpr std::chrono::seconds kSubmissionTime{1};
 constexpr std::chrono::seconds kNewRunSampleTimeout{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
+constexpr std::chrono::seconds kClaimTimeout{2};
 // A listing of many runs is slow, so it starts in the background before a request has to await it.
 constexpr std::chrono::seconds kEarlyRefreshAge{6};
 constexpr std::chrono::seconds kSampleTimeout{3};
@@ -170,7 +171,7 @@ void Workload::claim_deadline(const ForecastInput& input,
       std::chrono::ceil<std::chrono::milliseconds>(listing_age + kSubmissionTime).count());
   for (const auto& [run_id, pending_run] : pending_runs_) claim.add_known_run_ids(run_id);
   const auto has_other_runs = std::make_shared<bool>(false);
-  const auto finish = add_timeout(kRefreshTimeout, [=] { callback(*has_other_runs); });
+  const auto finish = add_timeout(kClaimTimeout, [=] { callback(*has_other_runs); });
   backend_.send_request(request, [this, has_other_runs, finish](const pb::ClientResponse& answer) {
     for (const pb::RunStatus& other : answer.runs()) {
       add_pending_run({.job = other.job(),

@@ -52,7 +52,7 @@ class Workload {
   // Counts a run that is about to be submitted or changed, until a later listing has it.
   void add_pending_run(ForecastInput input);
   // Announces to the other nodes that the deadline of `input` is about to be accepted, and adds the
-  // runs that they have announced as pending ones. Within a second, `callback` gets whether there
+  // runs that they have announced as pending ones. Within 2 s, `callback` gets whether there
   // were any.
   void claim_deadline(const ForecastInput& input, const std::function<void(bool)>& callback);
   // Reads the pending runs, unless they are many. Drops those that have ended or are held, and

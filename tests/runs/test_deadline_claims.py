@@ -1,5 +1,6 @@
 """Deadlines that several nodes admit at once."""
 
+import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -46,6 +47,16 @@ def test_simultaneous_submissions_get_only_the_deadlines_that_fit(
 ) -> None:
     count = count_accepted_deadlines(lambda index: submit_deadline(cluster, index, delay_s))
     assert count == expected_count
+
+
+def test_two_nodes_accept_one_of_two_deadlines_while_the_first_is_paused(cluster: Cluster) -> None:
+    cluster.signal_node(0, signal.SIGSTOP)
+    try:
+        with ThreadPoolExecutor() as executor:
+            statuses = list(executor.map(lambda i: submit_deadline(cluster, i, 15_000), [1, 2]))
+    finally:
+        cluster.signal_node(0, signal.SIGCONT)
+    assert sum(status["deadline_accepted"] for status in statuses) == 1
 
 
 def test_simultaneous_updates_get_only_the_deadline_that_fits(cluster: Cluster) -> None:

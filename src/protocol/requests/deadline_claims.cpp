@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <memory>
 
+#include "protocol/core/failure.h"
 #include "protocol/membership/run_control.h"
 #include "protocol/requests/response_parts.h"
 
@@ -12,32 +14,49 @@ namespace {
 constexpr Intervals kClaimTimeout{1};
 constexpr Duration kClaimLifetime = std::chrono::seconds(10);
 constexpr size_t kMaxClaimCount = 256;
+constexpr size_t kKeeperCount = 2;
 
-// Empty if no storage node is responsive.
-std::string find_keeper_name(const NodeContext& context) {
+std::vector<std::string> list_keeper_names(const NodeContext& context) {
+  std::vector<std::string> names;
   for (const pb::Member* member : context.membership.get_roster()) {
-    if (context.membership.is_alive(*member) && !member->is_fenced() &&
-        !member->process().is_suspected() && !context.late_nodes.contains(member->name())) {
-      return member->name();
+    if (names.size() < kKeeperCount && context.membership.is_alive(*member) &&
+        !member->is_fenced() && !member->process().is_suspected() &&
+        !context.late_nodes.contains(member->name())) {
+      names.push_back(member->name());
     }
   }
-  return {};
+  return names;
 }
 
 }  // namespace
 
 void DeadlineClaims::handle_request(const pb::ClientRequest::ClaimDeadline& request,
                                     const ResponseHandler& handler) {
-  const std::string name = find_keeper_name(context_);
-  if (request.is_forwarded() || name.empty() || name == context_.runtime.get_name())
-    return handler(add_claim(request));
+  const std::vector<std::string> names = list_keeper_names(context_);
+  if (request.is_forwarded() || names.empty()) return handler(add_claim(request));
+  const auto backup = std::make_shared<pb::ClientResponse>();
+  if (names.size() > 1) {
+    send_claim(names[1], request,
+               [backup](pb::ClientResponse response) { *backup = std::move(response); });
+  }
+  send_claim(names[0], request, [backup, handler](const pb::ClientResponse& response) {
+    handler(response.error_code() == 0 ? response : *backup);
+  });
+}
+
+void DeadlineClaims::send_claim(const std::string& name,
+                                const pb::ClientRequest::ClaimDeadline& request,
+                                const ResponseHandler& handler) {
+  if (name == context_.runtime.get_name()) return handler(add_claim(request));
   pb::Envelope message;
   auto& forwarded = *message.mutable_proxied_request()->mutable_request()->mutable_claim_deadline();
   forwarded = request;
   forwarded.set_is_forwarded(true);
   const auto handle_reply = [this, name, handler](const pb::Envelope* reply) {
-    if (reply) return join_response_parts(context_, name, reply->client_response(), handler);
-    handler({});
+    if (reply && reply->has_client_response())
+      return join_response_parts(context_, name, reply->client_response(), handler);
+    handler(make_error_response(
+        make_error(ErrorCode::kUnavailable, "node {} has not answered the claim", name)));
   };
   context_.messenger.call(name, std::move(message), handle_reply, kClaimTimeout);
 }

@@ -1,6 +1,7 @@
 // Serializes the deadlines that several nodes are about to accept, whose runs are in no listing
-// yet. The first live storage node keeps the claims in memory. If it does not answer, or the nodes'
-// views differ, each node decides from its own listing.
+// yet. The first two responsive storage nodes keep the claims in memory, and the second one's
+// answer counts only without the first one's. If neither answers, a node decides from its own
+// listing.
 #pragma once
 
 #include <deque>
@@ -22,6 +23,9 @@ class DeadlineClaims {
     Instant claimed_at;
   };
 
+  // `handler` gets an error if the node does not answer in time.
+  void send_claim(const std::string& name, const pb::ClientRequest::ClaimDeadline& request,
+                  const ResponseHandler& handler);
   pb::ClientResponse add_claim(const pb::ClientRequest::ClaimDeadline& request);
   // Omits a run that has ended or is held. Once the catalog has the claim's control version, the
   // run gets the precedence that it has there.
