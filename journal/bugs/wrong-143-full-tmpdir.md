@@ -23,7 +23,8 @@ The test replaces that call; no real quota was tried. A probe that writes at eac
 So it would slow or break valid models on every node, for a fault that needs the last 8 MiB to be filled and freed within 5 ms.
 
 **Still open.** That short form, and a quota that only a file server knows. A model that leaves a file short on purpose gives the same files and exit code, so no check of them can tell.
-A repeated launch would, and so does the comparison of a restart where it covers the saved files. An independent review, run by a model, showed that a truncated output of the last slice still passes; repeating that slice has not been built. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
+A second launch does, unless it is truncated in the same way. By default, the comparison of the next restart covers each slice's saved files. An independent review, run by a model, showed that those of the last slice passed, so that slice is now launched twice,
+which costs one slice (`test_output_that_is_truncated_only_in_the_saved_launch_is_refused`). A difference fails the run as the model's fault, before the slice is saved. With `check_every_restart = false`, most slices have one launch. `tests/known_issues/test_briefly_full_tmpdir.py` shows the short form.
 
 **Cost.** 200 polls a second, of five system calls each. A node with under 8 MiB and 1% free runs no launch.
 

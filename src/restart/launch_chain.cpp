@@ -116,8 +116,8 @@ bool LaunchChain::writes_new_series(size_t index) const {
 }
 
 Result<void> check_repeated_launch(const SplitCheckContext& context, const LaunchChain& chain,
-                                   size_t index) {
-  context.wait_for_new_stamps();
+                                   size_t index, bool tests_stamps) {
+  if (tests_stamps) context.wait_for_new_stamps();
   const Result<LaunchFiles> files = context.run_launch(
       chain.steps[index], chain.steps[index + 1], chain.get_previous_launch(index),
       chain.time_zone.empty() ? kOtherTimeZone : "");

@@ -51,9 +51,10 @@ struct LaunchChain {
   bool is_probe = false;  // As StateOverrides::is_probe.
 };
 
-// Fails with kInvalidArgument unless that launch writes the same bytes later, in another time zone.
+// Fails with kInvalidArgument unless that launch writes the same bytes in another time zone, and
+// with `tests_stamps` at another time.
 Result<void> check_repeated_launch(const SplitCheckContext& context, const LaunchChain& chain,
-                                   size_t index);
+                                   size_t index, bool tests_stamps = true);
 
 enum class RepeatabilityTest { kIfBytesDiffer, kIfValuesDiffer };
 

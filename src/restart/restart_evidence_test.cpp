@@ -203,7 +203,7 @@ TEST_F(RestartEvidenceTest, FindsEachInexactRestartEvenIfItsFirstComparisonFails
     }
     counted_step_count_ = 0;
     EXPECT_EQ(run_slices(10, 6), "");
-    EXPECT_EQ(counted_step_count_, 4 * 3 * 10);
+    EXPECT_EQ(counted_step_count_, (4 * 3 + 1) * 10);
   }
 }
 

@@ -31,14 +31,11 @@ Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice
   // A fault of this node may fail a launch, and must not change the task's work.
   const int64_t step_count = context.launched_step_count + 2 * steps[2] - steps[1] - steps[0];
   for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
-    if (attempt_index > 0) {
-      // If the slice's own steps now fail too, the cause is an outage, and the task is repeated.
-      const Result<LaunchFiles> control = context.run_launch(steps[0], steps[1], nullptr);
-      RETURN_IF_ERROR(control);
-      remove_files(*control);
-    }
     LaunchChain slices{.steps = {steps[0]}, .time_zone = "", .is_probe = true};
     slices.append_launch(steps[1], files);
+    // If the slice's own steps now fail too, the cause is an outage, and the task is repeated.
+    if (attempt_index > 0)
+      RETURN_IF_ERROR(check_repeated_launch(context, slices, 0, /*tests_stamps=*/false));
     const Result<void> outcome = slices.extend(context, steps[2]);
     const Result<std::string> refusal =
         outcome ? compare_with_one_launch(context, slices) : outcome.error();
@@ -408,8 +405,12 @@ Result<std::string> check_later_slice(const SplitCheckContext& context, int slic
     // The model of a job that samples its restarts need not be able to launch two slices.
     if (context.options.compares_every_restart || !gap->empty())
       RETURN_IF_ERROR(check_compared_restart(context, slice_index, slice, evidence.next_restart));
-    // That comparison has not tested whether new outputs are repeatable.
-    if (!gap->empty()) RETURN_IF_ERROR(check_repeated_launch(context, slice, 0));
+    // That comparison has not tested whether new outputs are repeatable. No later one covers the
+    // files of the last slice, which a failed write may have truncated.
+    const bool is_last =
+        context.options.compares_every_restart && end_step == context.options.boundary_steps.back();
+    if (!gap->empty() || is_last)
+      RETURN_IF_ERROR(check_repeated_launch(context, slice, 0, /*tests_stamps=*/!gap->empty()));
   } else if (!gap->empty()) {
     const Result<std::string> refusal =
         SplitChecker(context).compare_with_predecessor(slice_index, end_step, files);

@@ -47,7 +47,7 @@ def test_model_that_cannot_launch_two_slices_needs_the_key(tmp_path: Path) -> No
 
 
 @pytest.mark.parametrize(
-    ("checks_every_restart", "expected_work"), [(True, [8, 8, 2]), (False, [2, 2, 2])]
+    ("checks_every_restart", "expected_work"), [(True, [8, 8, 4]), (False, [2, 2, 2])]
 )
 def test_work_counts_the_comparisons(
     checks_every_restart: bool, expected_work: list[int], tmp_path: Path
@@ -90,3 +90,22 @@ fi; echo $2 > restart.txt"""
     (tmp_path / "count").write_text("0\n")
     cluster.complete_run(write_job(tmp_path, script, {}, 10, 5))
     assert "0" not in (tmp_path / "starts").read_text().split()
+
+
+@pytest.mark.parametrize("start_step", [4, 6])
+def test_output_that_is_truncated_only_in_the_saved_launch_is_refused(
+    start_step: int, tmp_path: Path
+) -> None:
+    """The preceding task has launched that slice once before."""
+    script = f"""step=$1
+while [ $step != $2 ]; do step=$((step + 1)); echo 12345678 > out_$step; done
+if [ $1 = {start_step} -a $2 = {start_step + 2} ]; then
+  read count < {tmp_path}/count; echo $((count + 1)) > {tmp_path}/count
+  [ $count != 1 ] || echo 1234 > out_$2
+fi; echo $2 > restart.txt"""
+    (tmp_path / "count").write_text("0\n")
+    job_path = write_job(tmp_path, script, {}, outputs=["out_*"])
+    assert f"out_{start_step + 2} has" in run_serial(
+        job_path, exit_code=2, **UNISOLATED_ENVIRONMENT
+    )
+    assert not list(tmp_path.glob(f"result/**/out_{start_step + 2}"))

@@ -47,8 +47,8 @@ def test_stamps_change_no_digest(
     with netCDF4.Dataset(tmp_path / "result/slice_00002/state/restart.nc") as dataset:
         assert dataset.ncattrs() == ["title"]
     # Besides its three slices, the run solves slice 0 again, with a restart. Each of its two
-    # restarts takes three more slices.
-    assert cluster.read_json("status", run_id)["work_ratio"] == pytest.approx(10 / 3)
+    # restarts takes three more slices, and the last slice is repeated.
+    assert cluster.read_json("status", run_id)["work_ratio"] == pytest.approx(11 / 3)
 
 
 def test_boundary_inside_an_averaging_period_is_refused(
