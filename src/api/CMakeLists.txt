@@ -1,5 +1,6 @@
 parareal_add_component(api
-  DEPENDS parareal_result parareal_forecast Boost::headers OpenSSL::SSL Threads::Threads
+  DEPENDS parareal_result parareal_forecast parareal_command Boost::headers OpenSSL::SSL
+          Threads::Threads
   TEST_DEPENDS parareal_transport)
 
 # Embed each file of the status page as a raw string literal.

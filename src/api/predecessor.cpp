@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "command/launch_plan.h"
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
 #include "protocol/record/job_identity.h"
@@ -189,6 +190,16 @@ Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>
           ErrorCode::kInvalidArgument,
           "run {} stored neither the clock nor the coordinates of its model; expected "
           "an empty initial_state_description to continue it without comparing them",
+          predecessor->run_id());
+    }
+    const pb::Problem& earlier = predecessor->job().problem();
+    if (!job.has_initial_state_description() &&
+        may_lack_restart_files(earlier, earlier.model().version(),
+                               job.problem().first_step_index())) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "run {} may lack restart files that a wildcard of model.state matches; expected "
+          "an empty initial_state_description if the model reads only those of its last launch",
           predecessor->run_id());
     }
     RETURN_IF_ERROR(check_state_continuity(job.initial_state_description(),

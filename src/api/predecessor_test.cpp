@@ -30,5 +30,28 @@ TEST(PredecessorTest, BuiltInModelKeepsCoordinatesThatWereStoredAsFloat32) {
   }
 }
 
+TEST(PredecessorTest, CommandRunThatMayLackRestartFilesNeedsADeclaration) {
+  const auto is_accepted = [](const char* version, const char* pattern, bool is_declared) {
+    pb::RunStatus predecessor;
+    predecessor.mutable_job()->mutable_state_description()->set_grid_digest("command");
+    pb::Problem& earlier = *predecessor.mutable_job()->mutable_problem();
+    earlier.set_step_count(4);
+    earlier.set_slice_count(2);
+    earlier.mutable_model()->set_version(version);
+    earlier.mutable_model()->mutable_command()->add_state()->set_write(pattern);
+    pb::Job job;
+    job.set_predecessor_run_id("earlier");
+    job.set_awaits_predecessor(true);
+    *job.mutable_problem() = earlier;
+    job.mutable_problem()->set_first_step_index(4);
+    if (is_declared) job.mutable_initial_state_description();
+    return static_cast<bool>(check_initial_state(job, predecessor));
+  };
+  EXPECT_FALSE(is_accepted("command", "restart_*", /*is_declared=*/false));
+  EXPECT_TRUE(is_accepted("command", "restart_*", /*is_declared=*/true));
+  EXPECT_TRUE(is_accepted("command", "restart_{{end_step}}.*", /*is_declared=*/false));
+  EXPECT_TRUE(is_accepted("command-3", "restart_*", /*is_declared=*/false));
+}
+
 }  // namespace
 }  // namespace parareal::api

@@ -4,8 +4,10 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <array>
 
 #include "command/archive.h"
+#include "scheme/problem/command_versions.h"
 
 namespace parareal {
 namespace {
@@ -180,6 +182,13 @@ bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> bounda
     previous_names = *names;
   }
   return false;
+}
+
+bool may_lack_restart_files(const pb::Problem& problem, std::string_view version,
+                            int64_t step_index) {
+  const int64_t earlier_index = step_index - std::max<int64_t>(problem.step_multiple(), 1);
+  return version == kFirstCommandModelVersion &&
+         can_carry_files(problem, std::array{std::max<int64_t>(earlier_index, 0), step_index});
 }
 
 }  // namespace parareal

@@ -61,4 +61,9 @@ class StateNames {
 // unwritten.
 bool can_carry_files(const pb::Problem& problem, std::span<const int64_t> boundary_steps);
 
+// Whether the state of that step and model version can lack a restart file that an earlier launch
+// has written, and a later one may read.
+bool may_lack_restart_files(const pb::Problem& problem, std::string_view version,
+                            int64_t step_index);
+
 }  // namespace parareal

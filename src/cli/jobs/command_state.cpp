@@ -1,7 +1,6 @@
 #include "cli/jobs/command_state.h"
 
 #include <algorithm>
-#include <array>
 
 #include "command/archive.h"
 #include "command/launch.h"
@@ -147,13 +146,6 @@ Result<TemporaryBlob> load_initial_archive(const LoadedJob& job) {
     return create_temporary_blob([](const fs::path& path) { return write_archive({}, path); });
   if (job.initial_archive) return job.initial_archive;
   return download_temporary_blob(*job.part_source, *blob);
-}
-
-bool may_lack_restart_files(const pb::Problem& problem, std::string_view version,
-                            int64_t step_index) {
-  const int64_t earlier_index = step_index - std::max<int64_t>(problem.step_multiple(), 1);
-  return version == kFirstCommandModelVersion &&
-         can_carry_files(problem, std::array{std::max<int64_t>(earlier_index, 0), step_index});
 }
 
 Result<Continuation> load_slice_directory(const ContinuationSource& source) {

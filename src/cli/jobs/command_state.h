@@ -30,9 +30,4 @@ Result<Continuation> load_slice_directory(const ContinuationSource& source);
 
 pb::Blob describe_blob_file(const BlobFile& file);
 
-// Whether the state of that step and model version can lack a restart file that an earlier launch
-// has written, and a later one may read.
-bool may_lack_restart_files(const pb::Problem& problem, std::string_view version,
-                            int64_t step_index);
-
 }  // namespace parareal::cli

@@ -7,6 +7,7 @@
 #include "cli/jobs/data_set_inputs.h"
 #include "cli/jobs/restart_file.h"
 #include "cli/jobs/resubmission.h"
+#include "command/launch_plan.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "common/run_id.h"
