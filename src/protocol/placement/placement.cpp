@@ -266,7 +266,13 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
   if (!decline || !decline->has_worker_died()) return owner_name;
   uint32_t owner_decline_count = decline->decline_count();
   // The run may be the cause of the other nodes' model faults, and fails only once they have tried.
-  for (std::string& name : rank_eligible_nodes(membership, run_id, {})) {
+  std::vector<std::string> names = rank_eligible_nodes(membership, run_id, {});
+  for (const pb::Member* member : membership.get_nodes()) {
+    if (membership.has_bad_links(member->name()) &&
+        membership.is_eligible_despite_links(member->name()))
+      names.push_back(member->name());
+  }
+  for (std::string& name : names) {
     const pb::Member& member = *membership.find(name);
     const uint32_t decline_count = get_decline_count(member, run_id, slice_index);
     if (decline_count < owner_decline_count && has_resources(member, definition.job().problem())) {

@@ -142,6 +142,21 @@ TEST(BadLinksTest, NodeWithBadLinksGetsTheCopiesForWhichTheOthersLackSpace) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(BadLinksTest, SliceWhoseWorkersDieMovesToANodeWithBadLinks) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 20, .slice_count = 2, .tolerance = 0},
+                     .solve_slot_count = 0});
+  for (int index = 0; index < 2; ++index)
+    scenario.get_cluster().add_node({.solve_slot_count = 1, .role = pb::NODE_ROLE_COMPUTE});
+  exclude_last_node(scenario);
+  scenario.get_node(3).set_worker_defect(WorkerDefect::kDies);
+  scenario.submit_job();
+  const pb::ClientResponse outcome =
+      scenario.get_cluster().wait_for_outcome(compute_run_id(kRequestId), 5min);
+  EXPECT_EQ(outcome.run().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(BadLinksTest, FleetWithBadLinksStartsTheQueuedRuns) {
   constexpr int kStorageNodeCount = 3;
   Scenario scenario({.node_count = kStorageNodeCount,
