@@ -220,8 +220,8 @@ void Slice::advance() {
   const bool lacks_space = must_wait_for_space();
   const bool fetches_inputs = !lacks_space && (is_owner || is_saved() || !is_excluded_for_space());
   const bool has_job = fetches_inputs && run_->fetch_job(job_source_name_, advance_call_);
-  const bool must_wait =
-      is_beyond_backlog() || lacks_space || !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
+  const bool must_wait = is_beyond_backlog() || lacks_space || supervisor_.is_pausing() ||
+                         !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
   computation_->begin_pass(is_owner && has_job && is_needed && !must_wait, is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
   const SliceOutput& output = computation_->get_output();

@@ -234,6 +234,23 @@ TEST(QueueTest, QueueWithoutSlotsCompletesOnceAComputeNodeJoins) {
   EXPECT_EQ(count_runs(scenario, "complete"), 20);
 }
 
+// The second run is not demoted, since no other run is queued.
+TEST(QueueTest, DemotedUrgentRunLeavesMostAttemptsToTheOthers) {
+  ScenarioOptions options = make_options(4s);
+  options.max_started_run_count = 1;
+  FleetScenario scenario(options);
+  const std::string urgent_id = submit_run(scenario, "urgent", "a", pb::PRIORITY_URGENT).run_id();
+  scenario.get_loop().run_for(2s);
+  const std::string other_id = submit_run(scenario, "other").run_id();
+  scenario.add_compute_nodes(1).front()->set_worker_defect(WorkerDefect::kOutOfMemory);
+  scenario.get_loop().run_for(2min);
+  std::map<std::string, int> counts;
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) { ++counts[start.run_id]; });
+  scenario.get_loop().run_for(5min);
+  EXPECT_GT(counts[urgent_id], 0);
+  EXPECT_LT(2 * counts[urgent_id], counts[other_id]);
+}
+
 TEST(QueueTest, PagesCoverEachMatchingRunOnceAndReadOnlyTheirOwnRecords) {
   Scenario scenario(make_options(1h));
   std::vector<std::string> expected_ids = submit_runs(scenario, 25, "a");
