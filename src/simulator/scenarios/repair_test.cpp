@@ -447,17 +447,45 @@ TEST(RepairTest, HeldRunRecomputesASliceBeyondAGapInItsRecord) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(RepairTest, DISABLED_LastStartStateOfACompleteRunIsNotReplayedFromTheFirstSlice) {
-  RepairScenario scenario({.problem = {.step_count = 6400, .slice_count = 64}});
-  const pb::Blob& start_state = scenario.status.slices().rbegin()->certificate().start_state();
-  int first_index = 63;
-  scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
-    const pb::Envelope envelope = parse_envelope(message);
-    if (envelope.has_slice_pull()) first_index = std::min(first_index, envelope.slice_index());
+// Destroys every copy of the last start state, and returns the first slice that its fetch replays.
+int find_first_replayed_index(int keep_every_slices) {
+  Scenario scenario({.problem = {.step_count = 6400, .slice_count = 64}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  pb::Job job = scenario.get_job();
+  job.set_keep_every_slices(keep_every_slices);
+  cluster.execute_request(make_submit_request("scenario", job));
+  cluster.wait_for_outcome(scenario.get_run_id(), 24h);
+  scenario.get_loop().run_for(1min);
+  const pb::RunStatus status = scenario.wait_until_complete();
+  const pb::Certificate& certificate = status.slices().rbegin()->certificate();
+  const Digest& digest = certificate.start_state().digest();
+  EXPECT_NE(digest, certificate.predecessor_output_digest());
+  int first_index = certificate.slice_index();
+  cluster.set_task_observer([&](const TaskStart& start) {
+    first_index = std::min(first_index, start.task.slice_index());
   });
-  for (const int index : scenario.find_copies(start_state))
-    scenario.get_node(index).crash(CrashKind::kProcess);
-  scenario.fetch_with_failover(start_state, 1h);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.crash(CrashKind::kProcess);
+    if (node.get_disk().find_blob(digest)) node.get_disk().corrupt_blob(digest);
+    node.start();
+  }
+  cluster.wait_until_clear(
+      [&] {
+        return cluster.execute_request(make_fetch_request(scenario.get_run_id(), digest))
+            .error_message();
+      },
+      1h);
+  scenario.get_loop().run_for(5min);
+  EXPECT_EQ(scenario.get_violation(), "");
+  return first_index;
+}
+
+TEST(RepairTest, LastStartStateOfACompleteRunIsReplayedFromTheLastPermanentCheckpoint) {
+  EXPECT_EQ(find_first_replayed_index(/*keep_every_slices=*/0), 48);
+}
+
+TEST(RepairTest, DISABLED_LastStartStateOfAThinnedRunIsNotReplayedFromTheFirstSlice) {
+  const int first_index = find_first_replayed_index(/*keep_every_slices=*/4);
   EXPECT_GT(first_index, 16);
 }
 
