@@ -134,6 +134,33 @@ TEST(StateSpaceTest, SliceThatBarelyFitsAndKeepsAdvancingIsNotDelayed) {
   }
 }
 
+// The seconds until `run_count` iterating runs have completed on one compute node.
+double measure_iterating_runs_s(int run_count, int cache_state_count, uint64_t seed) {
+  ScenarioOptions options =
+      make_options(make_problem_options({Method::kReducedChain}, /*slice_count=*/8));
+  options.seed = seed;
+  Scenario scenario(options);
+  add_compute_nodes(scenario, 1, cache_state_count);
+  const Instant start_time = scenario.get_loop().get_time();
+  for (int index = 0; index < run_count; ++index) {
+    options.problem.step_count += 8;
+    submit_job(scenario, std::to_string(index),
+               make_job(scenario.add_problem(options.problem), options.solve_duration));
+  }
+  for (int index = 0; index < run_count; ++index)
+    scenario.get_cluster().wait_for_outcome(compute_run_id(std::to_string(index)), 15min);
+  return std::chrono::duration<double>(scenario.get_loop().get_time() - start_time).count();
+}
+
+// hang-798
+TEST(StateSpaceTest, DISABLED_RunsThatFitOneAtATimeEndWithoutABackoff) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    ASSERT_LT(measure_iterating_runs_s(1, /*cache_state_count=*/72, seed), 200);
+    ASSERT_LT(measure_iterating_runs_s(2, /*cache_state_count=*/72, seed), 600)
+        << "a run has waited for its backoff; seed=" << seed;
+  }
+}
+
 using SmallCacheTest = testing::TestWithParam<std::tuple<MethodCase, bool>>;
 
 TEST_P(SmallCacheTest, RunCompletes) {
