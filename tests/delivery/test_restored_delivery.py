@@ -2,10 +2,9 @@
 
 import json
 
-from support import faults
-from support.harness import wait_until, write_job
 from support.memory_bucket import start_memory_bucket
-from support.stores import PACED_JOB, configure_stores, wait_for_delivery
+from support.restored_runs import cancel_restored_run
+from support.stores import configure_stores, wait_for_delivery
 
 
 def test_restored_run_that_is_cancelled_is_delivered(start_cluster, tmp_path):
@@ -21,22 +20,7 @@ def test_restored_run_that_is_cancelled_is_delivered(start_cluster, tmp_path):
             return json.loads(claims[0]).get("slice_count", 0) if claims else 0
 
         bucket.intercept_request = refuse_upload
-        run_id = cluster.submit(write_job(tmp_path / "job.toml", **PACED_JOB, deliver_to="archive"))
-        cluster.wait_for_slices(run_id, 2)
-        saved_count = cluster.read_json("hold", run_id)["accepted_count"]
-        cluster.stop_nodes()
-        backups = [faults.snapshot_disk(cluster, index) for index in range(3)]
-        cluster.start_nodes()
-        cluster.run("release", run_id)
-        cluster.wait_for_slices(run_id, saved_count + 5)
-        wait_until(lambda: read_announced_count() >= saved_count + 5)
-        cluster.stop_nodes()
-        bucket.intercept_request = lambda _: None
-        for index, backup in enumerate(backups):
-            faults.restore_disk(cluster, index, backup)
-        cluster.recover()
-        cluster.start_nodes()
-        cluster.run("cancel", run_id)
+        run_id, saved_count = cancel_restored_run(cluster, bucket, tmp_path, read_announced_count)
         assert wait_for_delivery(cluster, run_id, "delivered")["slice_count"] >= saved_count
         (text,) = (text for key, text in bucket.objects.items() if key.endswith(".zarr/.zattrs"))
         assert json.loads(text)["accepted_count"] == cluster.get_status(run_id)["accepted_count"]

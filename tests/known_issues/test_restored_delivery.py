@@ -2,11 +2,11 @@
 
 import json
 
-from support import faults
-from support.harness import poll_until, wait_until, write_job
+from support.harness import poll_until
 from support.memory_bucket import start_memory_bucket
+from support.restored_runs import cancel_restored_run
 from support.scenarios import assert_promise, known_issue
-from support.stores import PACED_JOB, configure_stores, get_delivery
+from support.stores import configure_stores, get_delivery
 
 
 @known_issue("hang-429")
@@ -23,22 +23,7 @@ def test_restored_run_that_is_cancelled_is_delivered(start_cluster, tmp_path):
             return json.loads(texts[0])["accepted_count"] if texts else 0
 
         bucket.intercept_request = refuse_upload
-        run_id = cluster.submit(write_job(tmp_path / "job.toml", **PACED_JOB, deliver_to="archive"))
-        cluster.wait_for_slices(run_id, 2)
-        saved_count = cluster.read_json("hold", run_id)["accepted_count"]
-        cluster.stop_nodes()
-        backups = [faults.snapshot_disk(cluster, index) for index in range(3)]
-        cluster.start_nodes()
-        cluster.run("release", run_id)
-        cluster.wait_for_slices(run_id, saved_count + 5)
-        wait_until(lambda: read_attribute_count() >= saved_count + 5)
-        cluster.stop_nodes()
-        bucket.intercept_request = lambda _: None
-        for index, backup in enumerate(backups):
-            faults.restore_disk(cluster, index, backup)
-        cluster.recover()
-        cluster.start_nodes()
-        cluster.run("cancel", run_id)
+        run_id, _ = cancel_restored_run(cluster, bucket, tmp_path, read_attribute_count)
         is_delivered = poll_until(
             lambda: get_delivery(cluster, run_id).get("state") == "delivered", 10
         )
