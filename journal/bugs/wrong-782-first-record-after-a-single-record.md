@@ -6,8 +6,8 @@
 
 **Cause.** The earlier launch's only record had the time of the later one's first. So all files began with one value, and the fix of promise-251 took the coordinate for no time.
 
-**Fix.** It counts as a time if the first launch's files have one record each, and the single launch has exactly those names. The values up to 1 and fill values are exempt, since an origin or an index repeats too.
+**Fix.** It counts as a time if the first launch's files have one record each, and the single launch has exactly those names. The values 0 and 1 and fill values are exempt, since an origin or an index repeats too.
 
-**Cost.** A model that writes only its start state in each launch, with a constant coordinate above 1, is refused. A wrong record at a time of at most 1 is still missed, until the next such restart shows it.
+**Cost.** A model that writes only its start state in each launch, with another constant coordinate, is refused (hang-901). A wrong record at the time 0 or 1 is still missed (wrong-900).
 
 **Test.** `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart`. The MITgcm job is now refused, and the error names `si_UWIND`.

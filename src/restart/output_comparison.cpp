@@ -1,6 +1,7 @@
 #include "restart/output_comparison.h"
 
 #include <fmt/ranges.h>
+#include <netcdf.h>
 
 #include <algorithm>
 #include <cmath>
@@ -197,7 +198,8 @@ class OutputComparison {
   // of an index and a fill value are no evidence of that.
   bool is_time_of_restart(const FieldList& records, const FieldList& references) const {
     constexpr double kMinFillValue = 1e36;
-    if (*records[0]->time <= 1 || *records[0]->time >= kMinFillValue) return false;
+    const double time = *records[0]->time;
+    if (time == 0 || time == 1 || time == NC_FILL_INT || time >= kMinFillValue) return false;
     std::set<std::string> names, reference_names;
     for (const Field* field : records) {
       if (field->file->start_step != records[0]->file->start_step) continue;

@@ -89,6 +89,8 @@ TEST_F(OutputComparisonTest, FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart)
   };
   EXPECT_EQ(compare_repetition(20, 5), "");
   EXPECT_THAT(compare_repetition(20, 0), HasSubstr("in out.20, variable 'temperature' differs"));
+  EXPECT_NE(compare_repetition(-20, 0), "");
+  EXPECT_NE(compare_repetition(0.5, 0), "");
   EXPECT_EQ(compare_repetition(0, 7), "");  // Each launch writes its start state at time 0.
 }
 
