@@ -12,3 +12,5 @@ counts as `nondeterministic_model`, under the rule of [wrong-723](wrong-723-merg
 **Cost.** The other trajectory's later slices are left out, with a finding.
 
 **Tests.** `RunMergeTest.CompleteTrajectoryIsNotMixedWithAnother` and `TwoUnfinishedTrajectoriesFailTheRun`. The certificates of `RecoveryPlanTest` now name their predecessors' outputs, as real ones do.
+
+The first fix still dropped a complete trajectory after a cancel: [loss-795](loss-795-cancel-drops-a-complete-trajectory.md).

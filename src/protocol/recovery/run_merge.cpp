@@ -158,7 +158,8 @@ struct SliceMerge {
   std::optional<int> conflict_index;
 };
 
-// The slices of `chosen` come first. Another cluster adds its own up to the first contradiction.
+// The slices of a complete run come first, and then those of `chosen`. Each further cluster adds
+// its own up to the first contradiction.
 SliceMerge merge_slices(const RunEvidence& evidence, const std::vector<ClusterView>& views,
                         const Views& kept_views, const ClusterView& chosen,
                         const EvidenceById& all_evidence, RecoveredRun& run) {
@@ -167,6 +168,10 @@ SliceMerge merge_slices(const RunEvidence& evidence, const std::vector<ClusterVi
   for (const ClusterView& view : views) {
     if (&view != &chosen) ordered_views.push_back(&view);
   }
+  std::ranges::stable_partition(ordered_views, [&](const ClusterView* view) {
+    return view->value.summary().state() == pb::RUN_STATE_COMPLETE &&
+           std::ranges::count(kept_views, view) > 0;
+  });
   SlicesByIndex slices_by_index;
   SliceMerge merge;
   for (const ClusterView* view : ordered_views) {

@@ -198,6 +198,17 @@ TEST_F(RunMergeTest, CompleteTrajectoryIsNotMixedWithAnother) {
   EXPECT_EQ(run.merged_failure_code, "nondeterministic_model");
 }
 
+TEST_F(RunMergeTest, CompleteTrajectoryReplacesThatOfACancelledRun) {
+  pb::Register cancelled = make_register(3, pb::RUN_STATE_CANCELLED);
+  cancelled.mutable_summary()->set_final_saved_count(1);
+  add_record(cancelled, {0}, /*is_recovered=*/true, "restored");
+  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  const RecoveredRun run = merge_evidence();
+  EXPECT_EQ(run.value.failure().code(), "nondeterministic_model");
+  EXPECT_EQ(run.value.summary().final_saved_count(), 2);
+  EXPECT_EQ(run.slices.at(0).certificate().output().digest(), "0");
+}
+
 TEST_F(RunMergeTest, TwoUnfinishedTrajectoriesFailTheRun) {
   add_record(make_register(1), {0}, /*is_recovered=*/true, "restored");
   add_record(make_register(1), {1});
