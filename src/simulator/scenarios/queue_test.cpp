@@ -235,8 +235,7 @@ TEST(QueueTest, QueueWithoutSlotsCompletesOnceAComputeNodeJoins) {
 }
 
 // The second run is not demoted, since no other run is queued.
-TEST(QueueTest, DemotedUrgentRunLeavesMostAttemptsToTheOthers) {
-  ScenarioOptions options = make_options(4s);
+void expect_few_attempts_of_demoted_run(ScenarioOptions options) {
   options.max_started_run_count = 1;
   FleetScenario scenario(options);
   const std::string urgent_id = submit_run(scenario, "urgent", "a", pb::PRIORITY_URGENT).run_id();
@@ -248,7 +247,18 @@ TEST(QueueTest, DemotedUrgentRunLeavesMostAttemptsToTheOthers) {
   scenario.get_cluster().set_task_observer([&](const TaskStart& start) { ++counts[start.run_id]; });
   scenario.get_loop().run_for(5min);
   EXPECT_GT(counts[urgent_id], 0);
-  EXPECT_LT(2 * counts[urgent_id], counts[other_id]);
+  EXPECT_LT(2 * counts[urgent_id], counts[other_id]) << "the demoted run has kept the slot";
+}
+
+TEST(QueueTest, DemotedUrgentRunLeavesMostAttemptsToTheOthers) {
+  expect_few_attempts_of_demoted_run(make_options(4s));
+}
+
+// hang-911
+TEST(QueueTest, DISABLED_DemotedUrgentRunWithManyOpenSlicesLeavesMostAttemptsToTheOthers) {
+  ScenarioOptions options = make_options(4s);
+  options.problem = {.step_count = 160, .slice_count = 16};
+  expect_few_attempts_of_demoted_run(options);
 }
 
 TEST(QueueTest, PagesCoverEachMatchingRunOnceAndReadOnlyTheirOwnRecords) {
