@@ -26,10 +26,18 @@ void RetryIndex::add_summary(const pb::RunSummary& summary) {
     retry_ids_[summary.deleted_retry_source_id()].insert(summary.run_id());
 }
 
+std::string RetryIndex::find_source_id(const std::string& run_id) const {
+  const pb::RunSummary* summary = catalog_.find(run_id);
+  if (summary == nullptr) return "";
+  const pb::RetrySource& source = summary->index_entry().retry_source();
+  return source.reused_slice_count() > 0 ? source.run_id() : summary->deleted_retry_source_id();
+}
+
 std::set<std::string> RetryIndex::list_ended_retries(const std::string& run_id,
                                                      const pb::RetrySource& source) const {
   std::set<std::string> source_ids = {run_id};
-  if (source.reused_slice_count() > 0) source_ids.insert(source.run_id());
+  std::string id = source.reused_slice_count() > 0 ? source.run_id() : find_source_id(run_id);
+  while (!id.empty() && source_ids.insert(id).second) id = find_source_id(id);
   std::set<std::string> run_ids;
   for (const std::string& source_id : source_ids) {
     if (const auto entry = retry_ids_.find(source_id); entry != retry_ids_.end())

@@ -26,7 +26,9 @@ class RetryIndex {
   std::string find_retry_failure_code(const std::string& run_id) const;
 
  private:
-  // Of the run and of `source`, its own source. May include the run.
+  // The run whose slices this one has reused, or an empty string.
+  std::string find_source_id(const std::string& run_id) const;
+  // Of the run, of `source`, which is its own source, and of the earlier ones. May include the run.
   std::set<std::string> list_ended_retries(const std::string& run_id,
                                            const pb::RetrySource& source) const;
   void add_summary(const pb::RunSummary& summary);

@@ -65,6 +65,23 @@ TEST_F(RetryIndexTest, OnlyAKnownHarmlessOutcomeRulesOutADisproof) {
   }
 }
 
+TEST_F(RetryIndexTest, RetryOfARetryRestsOnTheOtherRetriesOfTheFirstSource) {
+  publish_run(make_run("source", pb::RUN_STATE_CANCELLED));
+  publish_run(make_retry("first", "worker_failure", "source"));
+  const pb::Register second = make_retry("second", "worker_failure", "first");
+  publish_run(second);
+  publish_run(make_retry("other", "error_bound_contradicted", "source"));
+  pb::RunStatus status;
+  status.set_run_id(second.summary().run_id());
+  status.set_accepted_count(1);
+  *status.mutable_retry_source() = second.definition().job().retry_source();
+  retries_.add_ended_retries(status);
+  EXPECT_EQ(std::ranges::count(status.unfinished_ancestors(), compute_run_id("other"),
+                               &pb::UnfinishedAncestor::run_id),
+            1);
+  EXPECT_EQ(retries_.find_retry_failure_code(status.run_id()), "error_bound_contradicted");
+}
+
 TEST_F(RetryIndexTest, DisprovedRetryLeavesItsSourceAndOtherRetriesInDoubt) {
   publish_run(make_run("source", pb::RUN_STATE_CANCELLED));
   publish_run(make_retry("first", "worker_failure", "source"));
