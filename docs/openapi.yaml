@@ -1637,7 +1637,7 @@ components:
         work_ratio: { type: number }
         storage_bytes: { type: integer }
         delivered_bytes: { type: integer, description: "Its records in the store of deliver_to, before compression." }
-        kept_bytes: { type: integer, description: "All copies of its states, means and checkpoints, once it is complete and thinned." }
+        kept_bytes: { type: integer, description: "All copies of its states and means, once it is complete and thinned." }
         bundle_bytes: { type: integer, description: One copy of its bundle. }
         details: { type: object, description: "With `job=1`, the fields that it adds to a run's status." }
         result_bytes: { type: integer, description: One copy of every slice's end state. }

@@ -66,6 +66,6 @@ Its forecast, made 13 s after the loss, was 5.3 times the makespan. The cause wa
 
 ## Limits
 
-- Once a thinned run of an iterating method is complete, a lost start state is recomputed from the job's inputs ([hang-102](bugs/hang-102-start-state-is-replayed-from-slice-0.md)). An ended run has no gangs.
+- Once a run of an iterating method has ended, a lost start state is recomputed from the job's inputs. An ended run has no gangs.
 - The reservation is for about four sweeps. Links used to keep six messages, and now keep all, so `textbook` with a useless coarse solver
   needs space in proportion to the square of its slices.

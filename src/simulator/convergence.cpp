@@ -193,7 +193,7 @@ std::set<Digest> get_saved_digests(const HistoryChecker& checker) {
   return digests;
 }
 
-// The permanent checkpoints, and those that the node keeps for the retry of an ended run.
+// The checkpoints that the node keeps for the retry of a failed or cancelled run.
 std::set<Digest> list_retained_checkpoints(const HistoryChecker& checker, SimulatedNode& node) {
   std::set<Digest> digests;
   for (const auto& pin :
@@ -202,8 +202,7 @@ std::set<Digest> list_retained_checkpoints(const HistoryChecker& checker, Simula
     if (pin.expiry_saved_count() == 0 || run == checker.get_runs().end()) continue;
     const RunKnowledge& knowledge = run->second.knowledge;
     if (!knowledge.is_deleted &&
-        (pin.expiry_saved_count() == kPermanentExpiryCount ||
-         knowledge.state == pb::RUN_STATE_FAILED || knowledge.state == pb::RUN_STATE_CANCELLED))
+        (knowledge.state == pb::RUN_STATE_FAILED || knowledge.state == pb::RUN_STATE_CANCELLED))
       digests.insert(pin.digest());
   }
   return digests;

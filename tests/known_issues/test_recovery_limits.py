@@ -49,7 +49,7 @@ def test_silent_half_of_the_nodes_can_be_removed(start_cluster) -> None:
 
 
 @known_issue("hang-102")
-def test_start_state_of_a_thinned_run_is_not_replayed_from_slice_0() -> None:
+def test_start_state_of_a_complete_run_is_not_replayed_from_slice_0() -> None:
     run_disabled_simulator_test("RepairTest.*IsNotReplayedFromTheFirstSlice", "first_index")
 
 

@@ -1,6 +1,7 @@
 #include "protocol/blobs/blob_table.h"
 
 #include <algorithm>
+#include <climits>
 #include <ranges>
 
 #include "common/check.h"
@@ -36,13 +37,11 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
     if (entry.pinning_run_ids.empty()) unpinned_digests_.emplace(digest);
   }
   for (const std::string& run_id : list_pinning_run_ids()) {
-    if (context.catalog.has_released_checkpoints(run_id))
-      release_expired_pins(run_id, kPermanentExpiryCount - 1);
+    if (context.catalog.has_released_checkpoints(run_id)) release_expired_pins(run_id, INT_MAX);
     Pins& pins = pins_by_run_id_.at(run_id);
     pins.shrink_to_fit();
     for (const auto& [digest, pin] : pins) {
-      if (pin.expiry_saved_count > 0 && pin.expiry_saved_count != kPermanentExpiryCount)
-        recovered_digests_.emplace(digest);
+      if (pin.expiry_saved_count > 0) recovered_digests_.emplace(digest);
     }
   }
   recovered_digests_.insert(unpinned_digests_.begin(), unpinned_digests_.end());
@@ -53,7 +52,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
     submission_pins_.erase(summary.run_id());
     unpublished_run_ids_.erase(summary.run_id());
     if (context_.catalog.has_released_checkpoints(summary.run_id()))
-      release_expired_pins(summary.run_id(), kPermanentExpiryCount - 1);
+      release_expired_pins(summary.run_id(), INT_MAX);
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
   context.catalog.add_expiry_listener([this](const std::string& run_id) {
@@ -196,10 +195,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
 void BlobTable::pin_until_expiry(const std::string& run_id, const Digest& digest,
                                  int expiry_saved_count) {
   CHECK(expiry_saved_count > 0, "run_id={} has expiry_saved_count={}", run_id, expiry_saved_count);
-  const bool has_expired = expiry_saved_count == kPermanentExpiryCount
-                               ? context_.catalog.is_deleted(run_id)
-                               : context_.catalog.has_released_checkpoints(run_id);
-  if (has_expired || is_pinned(run_id, digest)) return;
+  if (context_.catalog.has_released_checkpoints(run_id) || is_pinned(run_id, digest)) return;
   set_pin(run_id, digest, std::max(expiry_saved_count, get_expiry_saved_count(run_id, digest)));
 }
 

@@ -4,7 +4,6 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
-#include <climits>
 #include <map>
 #include <set>
 #include <string>
@@ -17,8 +16,6 @@
 namespace parareal {
 
 inline constexpr Intervals kUnusedBlobLifetime{10};
-// The expiry_saved_count of a checkpoint that only the run's deletion releases.
-inline constexpr int kPermanentExpiryCount = INT_MAX;
 inline constexpr Duration kUploadLifetime = std::chrono::minutes(10);
 
 // A blob is kept while it is pinned, and otherwise for kUnusedBlobLifetime after its last `touch`.
@@ -66,8 +63,7 @@ class BlobTable {
   // written so far.
   void pin(const std::string& run_id, const Digest& digest, uint64_t submission_id = 0);
   // As `pin`, for a blob of a checkpoint. Unless `pin` is called too, it lasts until the run has
-  // `expiry_saved_count` saved slices, which is positive, or is complete and that count is not
-  // kPermanentExpiryCount.
+  // ended or has `expiry_saved_count` saved slices, which is positive.
   void pin_until_expiry(const std::string& run_id, const Digest& digest, int expiry_saved_count);
   // A majority of the run's record holders has `saved_count` slices.
   void release_expired_pins(const std::string& run_id, int saved_count);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "protocol/blobs/blob_table.h"
 #include "protocol/runs/run_directory.h"
 #include "protocol/slices/checkpoint.h"
 #include "protocol/slices/thinning.h"
@@ -113,7 +112,6 @@ void RecordState::merge_slice(const pb::SavedSlice& slice) {
 }
 
 bool RecordState::has_expired(const pb::Checkpoint& checkpoint) const {
-  if (checkpoint.expiry_saved_count() == kPermanentExpiryCount) return get_summary().is_deleted();
   return checkpoint.expiry_saved_count() <= get_saved_count() ||
          get_summary().state() == pb::RUN_STATE_COMPLETE || get_summary().is_deleted();
 }

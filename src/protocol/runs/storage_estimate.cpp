@@ -90,14 +90,8 @@ int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {
   // The initial state, and the start state of each later segment that may have a jump.
   const int64_t start_state_count =
       std::min<int64_t>(get_segment_count(problem), 1 + count_iterated_slices(problem));
-  const int64_t diagnostics_bytes = kKeptCopyCount * problem.output_plan().size_bytes();
-  const int64_t checkpoint_bytes =
-      estimate_storage_bytes(problem) - diagnostics_bytes -
-      kSavedStateCountPerSlice * problem.slice_count() * problem.state_size_bytes();
-  const int permanent_count =
-      interval > 1 ? 0 : (problem.slice_count() - 1) / kLastingCheckpointInterval;
-  return kKeptCopyCount * (output_count + start_state_count) * problem.state_size_bytes() +
-         diagnostics_bytes + checkpoint_bytes / problem.slice_count() * permanent_count;
+  return kKeptCopyCount * ((output_count + start_state_count) * problem.state_size_bytes() +
+                           problem.output_plan().size_bytes());
 }
 
 int64_t count_bundle_bytes(const pb::Problem& problem) {

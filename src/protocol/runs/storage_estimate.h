@@ -7,9 +7,6 @@
 
 namespace parareal {
 
-// Every such checkpoint outlasts the later ones, which bounds the replay of an old slice.
-inline constexpr int kLastingCheckpointInterval = 16;
-
 // The last slices of the run, which have an error budget. The earlier ones are solved serially.
 int64_t count_iterated_slices(const pb::Problem& problem);
 

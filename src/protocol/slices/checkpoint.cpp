@@ -5,28 +5,26 @@
 
 #include "common/check.h"
 #include "common/digest.h"
-#include "protocol/blobs/blob_table.h"
-#include "protocol/runs/storage_estimate.h"
 #include "protocol/slices/saved_blobs.h"
-#include "protocol/slices/thinning.h"
 #include "scheme/selection/method.h"
 
 namespace parareal {
 namespace {
 
 constexpr int kMinRetainedCheckpointCount = 64;
+// Every such checkpoint lasts until the run ends, which bounds the replay of an old slice.
+constexpr int kLastingCheckpointInterval = 16;
 // Of the messages and blobs in a run's latest checkpoints, and in its lasting ones. An entry takes
 // about 100 bytes, and a whole record must fit kMaxMessageSizeBytes.
 constexpr int kMaxEntryCount = 32768;
 
-int choose_expiry_saved_count(const pb::Job& job, int slice_index, int entry_count,
+int choose_expiry_saved_count(const pb::Problem& problem, int slice_index, int entry_count,
                               int placed_node_count) {
-  const pb::Problem& problem = job.problem();
   const int end_index = slice_index + 1;
   const int max_count = std::max(kMaxEntryCount / entry_count, 2);
   if (end_index % kLastingCheckpointInterval == 0 &&
       problem.slice_count() / kLastingCheckpointInterval <= max_count) {
-    return requests_thinning(job) ? problem.slice_count() : kPermanentExpiryCount;
+    return problem.slice_count();
   }
   // After one cycle of the placement, each node that has this checkpoint has a later one too.
   const int retained_count = std::max(placed_node_count, kMinRetainedCheckpointCount);
@@ -35,9 +33,8 @@ int choose_expiry_saved_count(const pb::Job& job, int slice_index, int entry_cou
 
 }  // namespace
 
-pb::SavedSlice make_saved_slice(const pb::Job& job, const SliceOutput& output,
+pb::SavedSlice make_saved_slice(const pb::Problem& problem, const SliceOutput& output,
                                 int placed_node_count) {
-  const pb::Problem& problem = job.problem();
   pb::SavedSlice slice;
   *slice.mutable_certificate() = *output.certificate;
   const int slice_index = slice.certificate().slice_index();
@@ -64,7 +61,7 @@ pb::SavedSlice make_saved_slice(const pb::Job& job, const SliceOutput& output,
   const int entry_count =
       history.messages_size() + history.segment_states_size() + checkpoint.blobs_size();
   checkpoint.set_expiry_saved_count(
-      choose_expiry_saved_count(job, slice_index, entry_count, placed_node_count));
+      choose_expiry_saved_count(problem, slice_index, entry_count, placed_node_count));
   return slice;
 }
 

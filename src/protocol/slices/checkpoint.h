@@ -15,7 +15,7 @@ namespace parareal {
 
 // The record's entry for an accepted slice, without copies. `output` has a certificate. The run's
 // placement repeats after `placed_node_count` slices.
-pb::SavedSlice make_saved_slice(const pb::Job& job, const SliceOutput& output,
+pb::SavedSlice make_saved_slice(const pb::Problem& problem, const SliceOutput& output,
                                 int placed_node_count);
 
 // Removes what an expired checkpoint no longer needs. Returns whether `slice` has changed.

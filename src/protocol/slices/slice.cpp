@@ -498,7 +498,7 @@ bool Slice::save() {
   }
   if (!accepted_slice_) {
     supervisor_.record_acceptance();
-    accepted_slice_ = make_saved_slice(*run_->get_job(), computation_->get_output(),
+    accepted_slice_ = make_saved_slice(run_->get_problem(), computation_->get_output(),
                                        run_->get_placed_node_count());
   }
 

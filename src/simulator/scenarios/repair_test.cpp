@@ -447,13 +447,10 @@ TEST(RepairTest, HeldRunRecomputesASliceBeyondAGapInItsRecord) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// Destroys every copy of the last start state, and returns the first slice that its fetch replays.
-int find_first_replayed_index(int keep_every_slices) {
+TEST(RepairTest, DISABLED_LastStartStateOfACompleteRunIsNotReplayedFromTheFirstSlice) {
   Scenario scenario({.problem = {.step_count = 6400, .slice_count = 64}});
   SimulatedCluster& cluster = scenario.get_cluster();
-  pb::Job job = scenario.get_job();
-  job.set_keep_every_slices(keep_every_slices);
-  cluster.execute_request(make_submit_request("scenario", job));
+  scenario.submit_job();
   cluster.wait_for_outcome(scenario.get_run_id(), 24h);
   scenario.get_loop().run_for(1min);
   const pb::RunStatus status = scenario.wait_until_complete();
@@ -477,15 +474,6 @@ int find_first_replayed_index(int keep_every_slices) {
       1h);
   scenario.get_loop().run_for(5min);
   EXPECT_EQ(scenario.get_violation(), "");
-  return first_index;
-}
-
-TEST(RepairTest, LastStartStateOfACompleteRunIsReplayedFromTheLastPermanentCheckpoint) {
-  EXPECT_EQ(find_first_replayed_index(/*keep_every_slices=*/0), 48);
-}
-
-TEST(RepairTest, DISABLED_LastStartStateOfAThinnedRunIsNotReplayedFromTheFirstSlice) {
-  const int first_index = find_first_replayed_index(/*keep_every_slices=*/4);
   EXPECT_GT(first_index, 16);
 }
 

@@ -277,7 +277,7 @@ class LongRunResumeTest : public ResumeTest {
   }
 };
 
-TEST_P(LongRunResumeTest, CheckpointsExpireDuringTheRunAtItsEndOrAtItsDeletion) {
+TEST_P(LongRunResumeTest, CheckpointsExpireDuringTheRunOrAtItsEnd) {
   wait_until_saved(20);
   const pb::Checkpoint early_checkpoint = saved_.slices(10).checkpoint();
   const pb::Checkpoint lasting_checkpoint = saved_.slices(15).checkpoint();
@@ -290,15 +290,7 @@ TEST_P(LongRunResumeTest, CheckpointsExpireDuringTheRunAtItsEndOrAtItsDeletion) 
   EXPECT_EQ(count_files(saved_.slices(90).checkpoint()), 2);
   block_saving(false);
   const pb::RunStatus status = scenario_.wait_until_complete();
-  for (int index = 0; index < status.slices_size(); ++index) {
-    EXPECT_EQ(status.slices(index).has_checkpoint(),
-              index % 16 == 15 && index + 1 < status.slices_size())
-        << index;
-  }
-  scenario_.get_loop().run_for(30s);
-  EXPECT_EQ(count_files(saved_.slices(90).checkpoint()), 0);
-  EXPECT_EQ(count_files(lasting_checkpoint), 2);
-  cluster_.execute_request(make_delete_request(scenario_.get_run_id()));
+  EXPECT_TRUE(std::ranges::none_of(status.slices(), &pb::SavedSlice::has_checkpoint));
   scenario_.get_loop().run_for(30s);
   EXPECT_EQ(count_files(lasting_checkpoint), 0);
 }
