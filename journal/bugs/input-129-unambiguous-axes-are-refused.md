@@ -10,6 +10,6 @@
 
 **No fix for instants.** cdo and xarray keep `time: point` on a mean. After `cdo --no_history settaxis -monmean`, monthly means equal instants on the first of each month, byte for byte, and would be 15 days
 early. `test_processed_cdo_mean_of_instants_needs_time_stamp` shows such files. They keep their one key.
-An unmodified result of this release could be recognized by its checksum. That was not built, for lack of time.
+An unmodified result of this release could be recognized by its checksum. That was not built: the checksum belongs to a higher layer than the reader of inputs, and each use would hash the whole file.
 
 **Test.** `test_axes_with_other_names_have_one_reading` in `tests/netcdf/test_declared_inputs.py`.
