@@ -114,8 +114,8 @@ def test_initial_state_of_360_days_is_compared_with_a_data_set(cluster, solver):
     ):
         model = {"inputs": {name: table}}
         path = write_job(solver.directory / f"{name}.toml", steps=1, slices=1, model=model)
-        cluster.run("input", "import", path, "--name", name)
-        names.append(name)
+        names.append(f"360-day-{name}")
+        cluster.run("input", "import", path, "--name", names[-1])
     model = {"inputs": {"data_set": names}}
     path = write_job(solver.directory / "job.toml", steps=1, slices=1, model=model)
     [[choice]] = parse_advice(cluster.run("inputs", path, exit_code=2).stderr)
