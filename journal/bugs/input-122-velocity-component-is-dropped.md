@@ -19,4 +19,4 @@ is repeated. 0.5.0 cannot read a new restart file of a job with a series.
 **Why the first cost stays.** A restart file of 0.5.0 has only the digest of the series, not its values, its components or the job's report. So the file of a job with both components
 cannot be told from that of a job with one, and accepting one component would bring back the wrong result for the first. The refusal asks for both components; the absent one can be a file of zeros.
 
-**Test.** `tests/netcdf/test_input_basins.py`.
+**Test.** `tests/netcdf/test_input_basins.py`. The refusal that stays is an expected failure in `tests/known_issues/test_stored_runs.py`, on a file that 0.5.0 wrote.

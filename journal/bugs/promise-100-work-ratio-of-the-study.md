@@ -7,4 +7,4 @@
 **Causes.** With that forcing, the coarse solver's errors use up the tolerance at slice 13 of 36, which the prediction does not foresee. `red-black-short` is scalar code that takes about 17 times
 the CPU time of its counted work, and the choice of a method for an unsplit model compares counted work.
 
-**Open,** without a test. No fix has been tried. Both results are within their tolerance, and another choice of method would change the bits of such jobs.
+**Open.** `test_documented_study_stays_within_the_work_limit` shows the first form, as an expected failure. No fix has been tried. Both results are within their tolerance, and another choice of method would change the bits of such jobs.

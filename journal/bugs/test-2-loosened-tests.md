@@ -42,3 +42,4 @@ These are the ratios of the test's two nights for the cluster seeds 0 to 11, fro
 
 The original fails, and 0.5.0 gives the same figures for it. With the short interval, 1% holds today, but six seeds are within 0.6% of it, and every change of the protocol
 draws another schedule. The limit stays at 5%.
+The original is kept as an expected failure, `DISABLED_SlowNodesDoNotLengthenASplitRun`, over up to 12 seeds.

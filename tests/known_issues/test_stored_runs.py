@@ -10,6 +10,7 @@ from upgrade.stored_cluster import (
     extract_archive,
     start_stored_cluster,
 )
+from upgrade.write_stored_series_restart import RESTART_PATH, write_current_job
 
 
 @pytest.fixture
@@ -35,3 +36,17 @@ def test_old_continuation_is_resubmitted_without_its_predecessor(stored_cluster,
     assert_promise(
         process.stdout.strip() == find_run_id(stored_cluster, job_path.stem), process.stderr
     )
+
+
+@known_issue("input-122")
+def test_old_restart_file_accepts_other_values_of_its_only_component(client, tmp_path):
+    def continue_file(velocity_m_s, exit_code):
+        source = {"path": str(RESTART_PATH)}
+        job_path = write_current_job(tmp_path, velocity_m_s, continue_from=source)
+        raw_path = tmp_path / f"raw-{velocity_m_s}"
+        return client.run("serial", job_path, "--raw", raw_path, exit_code=exit_code)
+
+    continue_file(0.1, exit_code=0)
+    process = continue_file(0.2, exit_code=None)
+    assert process.returncode == 0 or "would drop the other component" in process.stderr
+    assert_promise(process.returncode == 0, process.stderr)

@@ -184,6 +184,19 @@ TEST_F(NightTest, SlowNodesLengthenASplitRunByAFewPercent) {
   EXPECT_LT(run_night(options_)->makespan_s, 1.05 * equal_speeds_s);
 }
 
+// The known issue test-2. About half of the schedules exceed the limit, so several are tried.
+TEST_F(NightTest, DISABLED_SlowNodesDoNotLengthenASplitRun) {
+  options_.node_count = 64;
+  options_.run_count = 1;
+  for (options_.seed = 0; options_.seed < 12; ++options_.seed) {
+    options_.speed_spread = 1;
+    const double equal_speeds_s = run_night(options_)->makespan_s;
+    options_.speed_spread = 2;
+    ASSERT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s)
+        << "slow nodes lengthen the run with seed=" << options_.seed;
+  }
+}
+
 TEST_F(NightTest, LowPriorityLatencyRunDoesNotDelayOtherRuns) {
   const double undisturbed_s = run_night(options_)->makespan_s;
   options_.added_schedule = "latency";
