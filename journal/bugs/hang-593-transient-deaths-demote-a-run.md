@@ -18,4 +18,5 @@ With that, two declines suffice again. At four, each crashing run kept its posit
 **Cost.** On a fleet of one machine, a crashing run keeps killing workers beside the healthy runs until it fails. A run with transient deaths waits for earlier runs of its priority that always crash, for
 up to 10 minutes each.
 
-**Tests.** `test_run_that_has_recovered_from_worker_deaths_regains_its_priority` and `test_urgent_run_resumes_once_its_worker_deaths_have_ended`.
+**Tests.** `QueueTest.DemotedUrgentRunResumesOnceItsWorkerDeathsHaveEnded` has the finder's limit of 6 s, in simulated time. `QueueTest.RunThatHasRecoveredFromWorkerDeathsRegainsItsPosition`
+fails without the withdrawal alone. On real processes: `test_run_that_has_recovered_from_worker_deaths_regains_its_priority` and `test_urgent_run_resumes_once_its_worker_deaths_have_ended`.

@@ -7,6 +7,7 @@
 **Cause.** The queue starts a demoted run again, and the scheduler still gives it its own priority.
 
 **Fix.** After each further decline, a slice of such a run pauses for four times as long as the attempt took, and at most 60 intervals. In the review's case, 24 runs then completed in the last 24 s of the trial.
+Since [hang-911](hang-911-many-crashing-slices-starve-the-others.md), the whole run pauses.
 
 **Rejected.** The lowest priority in the scheduler: on a full machine, a run whose deaths were transient would again wait for the whole queue.
 

@@ -81,13 +81,15 @@ def test_files_of_parts_stay_within_the_input_cache(
     sizes_bytes = list_blobs(storage_cluster)
     (node,) = start_compute_nodes(storage_cluster, 1, "--input-cache-mib", 16)
     job_path = write_forced_job(tmp_path, INPUTS, steps=STEP_COUNT, slices=2)
-    run_id = storage_cluster.submit(job_path)
+    run_ids = [storage_cluster.submit(job_path) for _ in range(8)]
     samples_bytes = []
 
     def sample_until_complete() -> bool:
         names = [name for _, _, file_names in os.walk(node.directory) for name in file_names]
         samples_bytes.append(sum(sizes_bytes.get(name, 0) for name in names))
-        return storage_cluster.get_status(run_id)["state"] == "complete"
+        if storage_cluster.get_status(run_ids[-1])["state"] == "complete":
+            run_ids.pop()
+        return not run_ids
 
     wait_until(sample_until_complete)
     # The parts for which a worker waits are always admitted: here at most 4, 2 and 1 MiB.

@@ -123,11 +123,3 @@ def test_iterating_runs_that_fit_a_cache_one_at_a_time_do_not_back_off() -> None
         "StateSpaceTest.DISABLED_RunsThatFitOneAtATimeEndWithoutABackoff",
         "a run has waited for its backoff",
     )
-
-
-@known_issue("hang-911")
-def test_crashing_urgent_run_that_iterates_leaves_the_slot_to_other_runs() -> None:
-    run_disabled_simulator_test(
-        "QueueTest.DISABLED_DemotedUrgentRunWithManyOpenSlicesLeavesMostAttemptsToTheOthers",
-        "the demoted run has kept the slot",
-    )

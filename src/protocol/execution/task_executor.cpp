@@ -71,7 +71,10 @@ void TaskExecution::advance(const TaskConditions& conditions) {
     const bool is_overtaken =
         answer_.result || (is_advancing() && !task->is_hedge && !has_discarded_work_ &&
                            (answer_.gang_size > 1 || !task->has_started()));
-    if (is_overtaken) {
+    // A queued task would count as load, and keep this node from taking other runs' tasks.
+    const bool is_withdrawn =
+        task->state == ScheduledTask::State::kQueued && scheduler.is_paused(run);
+    if (is_overtaken || is_withdrawn) {
       has_discarded_work_ |= task->has_started();
       scheduler.cancel(std::exchange(task_id_, 0));
     } else {

@@ -40,12 +40,38 @@ bool has_live_majority_of(const Membership& membership, const Members& members) 
   return 2 * std::ranges::count_if(members, is_alive) > std::ssize(members);
 }
 
+// Whether the run's workers have died, but those slices have since been accepted.
+bool has_recovered(const Membership& membership, const std::string& run_id) {
+  bool has_former_failure = false;
+  for (const pb::Member* member : membership.get_nodes()) {
+    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      if (decline.run_id() != run_id || !decline.has_worker_died()) continue;
+      if (decline.has_sole_failure_at_ms()) return false;
+      has_former_failure = true;
+    }
+  }
+  return has_former_failure;
+}
+
 }  // namespace
 
 bool expects_compute_nodes(const Membership& membership) {
   return std::ranges::any_of(membership.get_roster(), [](const pb::Member* member) {
     return member->process().solve_slot_count() == 0;
   });
+}
+
+bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary) {
+  pb::Problem problem;
+  if (summary.failed_disk_ids().empty() ||
+      !problem.ParseFromString(summary.index_entry().requirements())) {
+    return false;
+  }
+  const auto is_untried = [&](const pb::Member* member) {
+    return std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
+  };
+  return std::ranges::none_of(list_capable_nodes(membership, problem), is_untried) &&
+         !has_recovered(membership, summary.run_id());
 }
 
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,

@@ -19,6 +19,10 @@ inline constexpr Intervals kSoleFailureTimeout{600};
 // A storage node without slots declares that compute nodes will join, whose properties are unknown.
 bool expects_compute_nodes(const Membership& membership);
 
+// Whether the workers have died on every node that can solve the run, when it was last started.
+// The queue demotes such a run.
+bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary);
+
 // Returns `reporter` and the nodes whose decline of the slice has `has_worker_died`, if they are
 // enough to fail the run in this view. Otherwise another node should try.
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,

@@ -55,33 +55,6 @@ Intervals get_update_delay(const Catalog& catalog) {
           kUpdateDelayPerRun.count * static_cast<double>(catalog.get_active_run_ids().size())};
 }
 
-// Whether the run's workers have died, but those slices have since been accepted.
-bool has_recovered(const Membership& membership, const std::string& run_id) {
-  bool has_former_failure = false;
-  for (const pb::Member* member : membership.get_nodes()) {
-    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
-      if (decline.run_id() != run_id || !decline.has_worker_died()) continue;
-      if (decline.has_sole_failure_at_ms()) return false;
-      has_former_failure = true;
-    }
-  }
-  return has_former_failure;
-}
-
-// Whether the workers have died on every node that can solve the run, when it was last started.
-bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary) {
-  pb::Problem problem;
-  if (summary.failed_disk_ids().empty() ||
-      !problem.ParseFromString(summary.index_entry().requirements())) {
-    return false;
-  }
-  const auto is_untried = [&](const pb::Member* member) {
-    return std::ranges::count(summary.failed_disk_ids(), member->process().disk_id()) == 0;
-  };
-  return std::ranges::none_of(list_capable_nodes(membership, problem), is_untried) &&
-         !has_recovered(membership, summary.run_id());
-}
-
 // Returns the nodes' disk IDs if the run is stalled until `member`'s kSoleFailureTimeout ends or
 // another node joins, and does not rank last for that yet.
 DiskIds list_new_failed_disks(const NodeContext& context, const pb::Member& member,

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "protocol/membership/run_control.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/placement.h"
 #include "scheme/selection/model_id.h"
 
@@ -370,6 +371,11 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
         run.get_progress().fastest_solve_us() > 0 || run.get_progress().saved_count() > 0;
     context_.health.record_worker_death(run.get_id(), get_model_id(run.get_problem()),
                                         has_succeeded, message);
+    const pb::RunSummary* summary = context_.catalog.find(run.get_id());
+    if (summary && is_active(*summary) && has_only_failed_nodes(context_.membership, *summary)) {
+      pauses_.record_death(context_.runtime, run.get_id(),
+                           task->second.get_active_time(context_.runtime.get_time()));
+    }
   }
   if (failure == TaskFailure::kLocal && !task->second.run->awaits_part()) {
     local_failures_.record_failure(task->second.run->get_id(),
@@ -467,7 +473,7 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
   for (const auto& [task_id, task] : tasks_) {
     if (is_arithmetic(task.task) != of_arithmetic) continue;
     const bool may_start =
-        task.state == State::kQueued &&
+        task.state == State::kQueued && !is_paused(*task.run) &&
         (task.is_frontier() || stalled_counts[{task.run.get(), task.is_chain()}] <
                                    context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;

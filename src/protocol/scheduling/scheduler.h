@@ -10,6 +10,7 @@
 #include "protocol/scheduling/fair_share.h"
 #include "protocol/scheduling/launch_limit.h"
 #include "protocol/scheduling/local_failures.h"
+#include "protocol/scheduling/run_pauses.h"
 #include "protocol/scheduling/scheduled_task.h"
 #include "protocol/slots/slot_ledger.h"
 
@@ -56,6 +57,8 @@ class Scheduler {
   // Whether an overtaken task, or a self-test with `run`, has yet to show that this node works.
   bool is_testing_node(const Run* run = nullptr) const;
   bool may_have_hung_task(const Run& run) const;
+  // While this holds, none of the run's queued tasks starts.
+  bool is_paused(const Run& run) const { return pauses_.is_paused(context_.runtime, run.get_id()); }
   // Whether all of this node's recent and current tasks repeat failures that are its own fault.
   bool repeats_local_failures() const;
   // The slots that no gang member holds or waits for.
@@ -125,6 +128,7 @@ class Scheduler {
   FairShare shares_;
   LocalFailures local_failures_;
   LaunchLimit launch_limit_;
+  RunPauses pauses_;
   Instant succeeded_at_ = kDistantPast;  // Of the latest task other than a self-test.
   double solve_time_ratio_ = 0;
   int64_t reserved_memory_bytes_ = 0;

@@ -220,7 +220,7 @@ void Slice::advance() {
   const bool lacks_space = must_wait_for_space();
   const bool fetches_inputs = !lacks_space && (is_owner || is_saved() || !is_excluded_for_space());
   const bool has_job = fetches_inputs && run_->fetch_job(job_source_name_, advance_call_);
-  const bool must_wait = is_beyond_backlog() || lacks_space || supervisor_.is_pausing() ||
+  const bool must_wait = is_beyond_backlog() || lacks_space || is_paused() ||
                          !context_.runtime.has_elapsed(moved_at_, kBackupDelay);
   computation_->begin_pass(is_owner && has_job && is_needed && !must_wait, is_repair);
   if (needs_all_tasks()) computation_->require_pending_tasks();
@@ -398,6 +398,8 @@ bool Slice::is_beyond_backlog() const {
   return count_unsaved_predecessors() >= get_backlog_slice_count(run_->get_state_size_bytes());
 }
 
+bool Slice::is_paused() const { return services_.executor.scheduler.is_paused(*run_); }
+
 void Slice::detect_stall() {
   if (!computation_) return;
   const pb::SliceActivity::Phase phase = computation_->get_phase();
@@ -420,8 +422,8 @@ void Slice::detect_stall() {
                                        run_->get_precedence().get_rank()) > 0 &&
         !has_frontier_claim_ && !computation_->has_tasks() &&
         !computation_->get_output().certificate && must_wait_for_space();
-    supervisor_.check_stall(awaits_other_claims ? pb::SliceActivity::PHASE_QUEUED : phase,
-                            is_blocking);
+    supervisor_.check_stall(
+        awaits_other_claims || is_paused() ? pb::SliceActivity::PHASE_QUEUED : phase, is_blocking);
   }
 }
 

@@ -78,6 +78,7 @@ class Slice {
   // 0 unless this is a compute node, and all earlier slices have accepted.
   int count_unsaved_predecessors() const;
   bool is_beyond_backlog() const;
+  bool is_paused() const;
   void detect_stall();
   void renew_former_owners();
   void serve_blob_requests();

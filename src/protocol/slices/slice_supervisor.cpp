@@ -13,8 +13,6 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kFailureLifetime{10};
-constexpr int kPausePerAttemptTime = 4;
-constexpr Intervals kMaxPause{60};
 constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 
 }  // namespace
@@ -46,13 +44,6 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
                                                 run_.get_problem(), decline, outcome.message);
   if (!failed_names) {
     decline.set_has_worker_died(true);
-    const Instant now = context_.runtime.get_time();
-    const Duration pause =
-        std::min(kPausePerAttemptTime * (now - std::exchange(attempt_time_, now)),
-                 context_.runtime.get_duration(kMaxPause));
-    const pb::RunSummary* summary = context_.catalog.find(run_.get_id());
-    if (decline.has_sole_failure_at_ms() && summary && !summary->failed_disk_ids().empty())
-      attempt_time_ += pause;
     return publish_decline();
   }
   failed_at_ = context_.runtime.get_time();
@@ -94,7 +85,7 @@ void SliceSupervisor::decline_for_disk_space() {
 void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocking) {
   const Runtime& runtime = context_.runtime;
   const Duration interval = runtime.get_time() - std::exchange(checked_at_, runtime.get_time());
-  if (phase == pb::SliceActivity::PHASE_QUEUED || is_pausing()) {
+  if (phase == pb::SliceActivity::PHASE_QUEUED) {
     progressed_at_ += interval;
     return;
   }

@@ -15,9 +15,6 @@ class SliceSupervisor {
       : context_(context), run_(run), slice_index_(slice_index) {}
 
   void handle_repeated_failure(const TaskOutcome& outcome);
-  // Whether the next attempt must wait. A run that the queue has demoted for its workers' deaths
-  // keeps its priority for slots, and would otherwise take them back after each death.
-  bool is_pausing() const { return context_.runtime.get_time() < attempt_time_; }
   // Withdraws the slice's sole_failure_at_ms, since the failures were transient.
   void record_acceptance();
   // Set for a while after workers have died on several nodes. It expires because it cannot end a
@@ -46,7 +43,6 @@ class SliceSupervisor {
   // Advanced by the time for which the slice has since waited for a slot.
   Instant progressed_at_ = context_.runtime.get_time();
   Instant checked_at_ = progressed_at_;
-  Instant attempt_time_ = context_.runtime.get_time();  // The start of the present or next one.
   Instant failed_at_ = kDistantPast;
   pb::Failure failure_;
 };

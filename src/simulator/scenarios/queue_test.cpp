@@ -254,11 +254,79 @@ TEST(QueueTest, DemotedUrgentRunLeavesMostAttemptsToTheOthers) {
   expect_few_attempts_of_demoted_run(make_options(4s));
 }
 
-// hang-911
-TEST(QueueTest, DISABLED_DemotedUrgentRunWithManyOpenSlicesLeavesMostAttemptsToTheOthers) {
+TEST(QueueTest, DemotedUrgentRunWithManyOpenSlicesLeavesMostAttemptsToTheOthers) {
   ScenarioOptions options = make_options(4s);
   options.problem = {.step_count = 160, .slice_count = 16};
   expect_few_attempts_of_demoted_run(options);
+}
+
+TEST(QueueTest, ManyDemotedUrgentRunsTogetherLeaveMostOfTheSlotIdleAndFail) {
+  ScenarioOptions options = make_options(4s);
+  options.problem = {.step_count = 160, .slice_count = 16};
+  options.max_started_run_count = 6;
+  FleetScenario scenario(options);
+  for (int index = 0; index < 6; ++index)
+    submit_run(scenario, std::to_string(index), "a", pb::PRIORITY_URGENT);
+  const std::vector<std::string> queued_ids = submit_runs(scenario, 20);
+  scenario.add_compute_nodes(1).front()->set_worker_defect(WorkerDefect::kOutOfMemory);
+  scenario.get_loop().run_for(3min);
+  // This leaves room to start all demoted runs again.
+  for (const std::string& run_id : queued_ids)
+    scenario.get_cluster().execute_request(make_cancel_request(run_id));
+  scenario.get_loop().run_for(1min);
+  double work_s = 0;
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) { work_s += start.work_s; });
+  scenario.get_loop().run_for(5min);
+  EXPECT_GT(work_s, 0);
+  EXPECT_LT(work_s / 2, 0.3 * 300) << "a worker dies after half of its task on average";
+  scenario.get_loop().run_for(7min);
+  EXPECT_EQ(count_runs(scenario, "failed"), 6);
+}
+
+// Submits an urgent and a low-priority run of 400 slices, and lets the only node's workers die
+// until the latter has started instead. Returns both IDs.
+std::pair<std::string, std::string> demote_urgent_run(FleetScenario& scenario) {
+  const std::string urgent_id = submit_run(scenario, "urgent", "a", pb::PRIORITY_URGENT).run_id();
+  scenario.get_loop().run_for(2s);
+  const std::string low_id = submit_run(scenario, "low", "a", pb::PRIORITY_LOW).run_id();
+  SimulatedNode& node = *scenario.add_compute_nodes(1).front();
+  node.set_worker_defect(WorkerDefect::kOutOfMemory);
+  for (int count = 0; count < 600 && get_run(scenario, low_id).awaits_start(); ++count)
+    scenario.get_loop().run_for(100ms);
+  EXPECT_FALSE(get_run(scenario, low_id).awaits_start());
+  node.set_worker_defect(WorkerDefect::kNone);
+  return {urgent_id, low_id};
+}
+
+ScenarioOptions make_long_run_options(uint64_t seed) {
+  ScenarioOptions options = make_options(500ms, seed);
+  options.problem = {.step_count = 800, .slice_count = 400, .tolerance = 0};
+  options.max_started_run_count = 1;
+  return options;
+}
+
+TEST(QueueTest, DemotedUrgentRunResumesOnceItsWorkerDeathsHaveEnded) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FleetScenario scenario(make_long_run_options(seed));
+    const auto [urgent_id, low_id] = demote_urgent_run(scenario);
+    scenario.get_loop().run_for(6s);
+    EXPECT_GE(get_run(scenario, urgent_id).accepted_count(), 3) << "seed=" << seed;
+    const int low_count = get_run(scenario, low_id).accepted_count();
+    scenario.get_loop().run_for(1min);
+    EXPECT_GE(get_run(scenario, urgent_id).accepted_count(), 100) << "seed=" << seed;
+    EXPECT_LT(get_run(scenario, low_id).accepted_count(), low_count + 20) << "seed=" << seed;
+  }
+}
+
+// While it ranks last, further low-priority runs start beside it.
+TEST(QueueTest, RunThatHasRecoveredFromWorkerDeathsRegainsItsPosition) {
+  FleetScenario scenario(make_long_run_options(/*seed=*/1));
+  const std::string low_id = demote_urgent_run(scenario).second;
+  scenario.get_loop().run_for(10s);
+  const std::string next_id = submit_run(scenario, "next", "a", pb::PRIORITY_LOW).run_id();
+  scenario.get_cluster().execute_request(make_cancel_request(low_id));
+  scenario.get_loop().run_for(30s);
+  EXPECT_TRUE(get_run(scenario, next_id).awaits_start());
 }
 
 TEST(QueueTest, PagesCoverEachMatchingRunOnceAndReadOnlyTheirOwnRecords) {
