@@ -8,8 +8,11 @@
 
 **Fix.** A dimension that is named as a longitude or latitude takes the only such variable along it. A dimension's own variable whose name starts with `depth`, and whose units are a length, is a depth.
 
-**No fix for instants.** cdo and xarray keep `time: point` on a mean. After `cdo --no_history settaxis -monmean`, monthly means equal instants on the first of each month, byte for byte, and would be 15 days
+**No fix for the instants of other programs.** cdo and xarray keep `time: point` on a mean. After `cdo --no_history settaxis -monmean`, monthly means equal instants on the first of each month, byte for byte, and would be 15 days
 early. `test_processed_cdo_mean_of_instants_needs_time_stamp` shows such files. They keep their one key.
-An unmodified result of this release could be recognized by its checksum. That was not built: the checksum belongs to a higher layer than the reader of inputs, and each use would hash the whole file.
 
-**Test.** `test_axes_with_other_names_have_one_reading` in `tests/netcdf/test_declared_inputs.py`.
+**Fix for results.** No tool keeps a result's checksum valid, so it proves that records without bounds are instants. It is checked only where a key would be requested, so no accepted job changes.
+
+**Cost.** Such a job hashes each whole file. `convention = "instants"` avoids that. Results of 0.5.0 have no checksum, and keep their key.
+
+**Test.** `test_axes_with_other_names_have_one_reading`, `test_unmodified_snapshots_need_no_key` and `test_modified_snapshots_need_a_key` in `tests/netcdf/test_declared_inputs.py`.

@@ -10,6 +10,7 @@ from parareal._arrays import store_input_arrays
 from support.harness import write_job
 from support.input_advice import parse_advice, select_choices
 from support.netcdf_files import (
+    STILL_LAYER,
     CommandSolver,
     make_dataset,
     make_input,
@@ -210,3 +211,35 @@ def test_axes_with_other_names_have_one_reading(tmp_path):
     dataset = dataset.rename(depth="depth_std").swap_dims(lat="latitude", lon="longitude")
     result = read_initial_state(tmp_path, dataset.reset_coords())[0]
     xarray.testing.assert_equal(result.temperature, expected.temperature)
+
+
+def write_snapshots(solver: CommandSolver) -> xarray.Dataset:
+    """Writes input.nc: the daily snapshots of a layer that warms."""
+    basin = write_basin(solver)
+    basin["surface_temperature"] = solver.write_input(make_dataset(20), "air.nc")
+    model = STILL_LAYER | {"restoring_time_days": 4, "inputs": basin}
+    solve_job(solver.directory, model, steps=5, output={"snapshots": "day"})
+    path = (solver.directory / "result.nc").rename(solver.directory / "input.nc")
+    return xarray.load_dataset(path)
+
+
+def test_unmodified_snapshots_need_no_key(solver: CommandSolver) -> None:
+    snapshot = write_snapshots(solver).isel(time=2)
+    date = snapshot.time.item().strftime("%Y-%m-%d")
+    assert solver.read_forcing(date, variable="temperature") == round(
+        snapshot.temperature[0, 0, 0].item(), 3
+    )
+    model = {"dt_s": 1, "inputs": {"initial_temperature": make_input("temperature", time_index=2)}}
+    assert solve_job(solver.directory, model, "--step", 0)[0].time[0] == snapshot.time
+
+
+@pytest.mark.parametrize("path", ["input.nc", "input*.nc"])
+def test_modified_snapshots_need_a_key(solver: CommandSolver, path: str) -> None:
+    """With the wildcard, the first file is unmodified."""
+    write_snapshots(solver)
+    modified_path = solver.directory / path.replace("*", "_later")
+    modified_path.write_bytes((solver.directory / "input.nc").read_bytes())
+    with netCDF4.Dataset(modified_path, "a") as dataset:
+        dataset["time"][:] += len(dataset["time"]) * 86400
+    inputs = {"surface_temperature": make_input("temperature", path=path)}
+    select_choices(solver.read_refusal(inputs, start_date="2019-01-08"), convention="instants")

@@ -6,7 +6,7 @@
 #include "cli/results/zarr_directory.h"
 #include "cli/support/console.h"
 #include "cli/support/temporary_paths.h"
-#include "netcdf/output/file_checksum.h"
+#include "netcdf/file/file_checksum.h"
 #include "netcdf/output/file_origin.h"
 #include "netcdf/output/output_file.h"
 #include "result/job_result.h"

@@ -426,7 +426,7 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
   if (const int status = nc_open(local_path.c_str(), NC_NOWRITE, &file_id); status != NC_NOERR) {
     return make_error(ErrorCode::kInvalidArgument, "cannot open the file: {}", nc_strerror(status));
   }
-  std::unique_ptr<Dataset> dataset(new Dataset(file_id));
+  std::unique_ptr<Dataset> dataset(new Dataset(file_id, local_path));
   if (const uint64_t expected_bytes = compute_minimum_classic_size_bytes(file_id, local_path);
       size_bytes < expected_bytes) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -106,11 +106,13 @@ class Dataset {
   // `name` may be a path such as "/ocean/sst". Also accepts another letter case if only one
   // variable matches. The error lists the variables.
   Result<Variable> get_variable(const std::string& name) const;
+  const std::filesystem::path& get_path() const { return path_; }
 
  private:
-  explicit Dataset(int file_id) : file_id_(file_id) {}
+  Dataset(int file_id, std::filesystem::path path) : file_id_(file_id), path_(std::move(path)) {}
 
   int file_id_;
+  std::filesystem::path path_;
 };
 
 }  // namespace parareal::netcdf

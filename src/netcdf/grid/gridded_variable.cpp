@@ -261,8 +261,10 @@ Result<RecordTimes> GriddedVariable::read_record_times(size_t first_index,
                                                        size_t record_count) const {
   const std::optional<TimeCoordinate> time = find_time_coordinate();
   if (!time) return make_coordinate_error(kTime);
-  return add_axis_context(kTime, time->time,
-                          netcdf::read_record_times(variable_, *time, first_index, record_count));
+  Result<RecordTimes> times =
+      netcdf::read_record_times(variable_, *time, first_index, record_count);
+  if (times) times->paths = {dataset_->get_path()};
+  return add_axis_context(kTime, time->time, std::move(times));
 }
 
 std::vector<GriddedVariable::IndexRun> GriddedVariable::compact_indexes(AxisWeights& weights) {

@@ -10,7 +10,7 @@
 #include <cstdio>
 #include <tuple>
 
-#include "netcdf/output/file_checksum.h"
+#include "netcdf/file/file_checksum.h"
 #include "netcdf_library/library_lock.h"
 
 namespace parareal::netcdf {

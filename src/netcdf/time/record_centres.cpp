@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "netcdf/file/file_checksum.h"
 #include "netcdf/time/stamp_checks.h"
 #include "netcdf/time/time_bounds.h"
 
@@ -37,6 +38,23 @@ class TimeRules {
 
   InputResult<RecordCentres> locate_records(size_t example_index) const {
     if (options_.time_reading) return apply_key(*options_.time_reading);
+    InputResult<RecordCentres> centres = locate_without_key(example_index);
+    if (centres || !are_unmodified_states()) return centres;
+    return use_stamps({"its stamp", "checksum of an unmodified result"});
+  }
+
+ private:
+  // Tools keep `time: point` on a mean, but not the checksum. Parareal's own means have bounds.
+  // This reads each whole file that has a checksum.
+  bool are_unmodified_states() const {
+    return std::ranges::none_of(times_.records,
+                                [](const RecordTime& record) {
+                                  return record.bounds || record.method == TimeMethod::kStatistic;
+                                }) &&
+           !times_.paths.empty() && std::ranges::all_of(times_.paths, has_valid_checksum);
+  }
+
+  InputResult<RecordCentres> locate_without_key(size_t example_index) const {
     if (times_.are_centres)
       return use_stamps({"the middle of the day or month that it names", times_.coordinate_source});
     if (times_.has_running_mean_history) {
@@ -74,7 +92,6 @@ class TimeRules {
     return request_key(bounds_status.error().message, example_index);
   }
 
- private:
   RecordCentres make_result(Centres centres, Decision decision) const {
     CHECK(centres.size() == times_.records.size(), "{} centres for {} records", centres.size(),
           times_.records.size());

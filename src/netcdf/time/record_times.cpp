@@ -200,6 +200,7 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
 RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
   RecordTimes times = parts.front();
   times.records.clear();
+  times.paths.clear();
   for (const RecordTimes& part : parts) {
     if (times.calendar.get_kind() == Calendar::kNoLeap) times.calendar = part.calendar;
     times.max_file_record_count = std::max(times.max_file_record_count, part.max_file_record_count);
@@ -223,8 +224,10 @@ RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
       if (record.bounds) {
         record.bounds = {convert_time(record.bounds->first), convert_time(record.bounds->last)};
       }
+      record.file_index += times.paths.size();
       times.records.push_back(record);
     }
+    std::ranges::copy(part.paths, std::back_inserter(times.paths));
   }
   return times;
 }

@@ -1,6 +1,7 @@
 // The times of records as their files state them.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <span>
 #include <vector>
@@ -19,6 +20,7 @@ struct RecordTime {
   TimeMethod method;
   double zone_days;               // Local time minus UTC, in which the times are.
   bool has_point_bounds = false;  // normalize_bounds removed them, because they had no width.
+  size_t file_index = 0;          // In RecordTimes::paths.
 
   bool has_bounds() const { return bounds.has_value(); }
 };
@@ -43,6 +45,7 @@ struct RecordTimes {
   std::string year_source = {};  // The scalar coordinate that gives times of year a year.
   std::string bounds_source = {};
   std::string bounds_error = {};  // Why the declared bounds cannot be read, or empty.
+  std::vector<std::filesystem::path> paths = {};
 };
 
 // Reads consecutive records of `coordinate`, the time coordinate of `variable`.

@@ -50,6 +50,24 @@ bool has_monthly_spacing(std::span<const double> stamps) {
   return stamps.size() >= 12 && spacing_days > 27 && spacing_days < 32;
 }
 
+// For each file, the spacing of its stamps if all are within 12% of it, as months are, and else 0.
+std::vector<double> list_uniform_spacings(const RecordTimes& times) {
+  std::vector<std::vector<double>> stamps_by_file(times.paths.size());
+  for (const RecordTime& record : times.records)
+    stamps_by_file.at(record.file_index).push_back(record.stamp);
+  std::vector<double> spacings_days;
+  for (std::vector<double>& stamps : stamps_by_file) {
+    std::ranges::sort(stamps);
+    const double spacing_days = compute_median_spacing(stamps);
+    const auto is_unequal = [&](double earlier, double later) {
+      return std::abs(later - earlier - spacing_days) > kMonthTolerance * spacing_days;
+    };
+    const bool is_uniform = std::ranges::adjacent_find(stamps, is_unequal) == stamps.end();
+    spacings_days.push_back(is_uniform ? spacing_days : 0);
+  }
+  return spacings_days;
+}
+
 }  // namespace
 
 std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
@@ -71,6 +89,7 @@ std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
     for (end = first; end < stamps.size() && is_far(spacings_days[end]);) ++end;
     std::ranges::fill(std::span(runs).subspan(first, end - first), std::pair(first, end - 1));
   }
+  const std::vector<double> file_spacings_days = list_uniform_spacings(times);
   std::vector<SparseRecord> records;
   for (size_t index = 0; index < times.records.size(); ++index) {
     const auto stamp_index =
@@ -89,8 +108,9 @@ std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
                                ? run_length > 1 || do_methods_differ ||
                                      (is_at_end && median_days < kCalendarPeriodsDays.front())
                                : run_length > 2 && do_methods_differ;
-    // A series may continue with longer records, as a forecast does.
-    const bool may_be_longer = run_length > 2 && is_at_end;
+    // A series may continue with longer records, as a forecast does, or include a file of them.
+    const bool may_be_longer = (run_length > 2 && is_at_end) ||
+                               is_far(file_spacings_days[times.records[index].file_index]);
     if (!is_longer && !may_be_longer) continue;
     const double span_days = stamps[std::min(stamp_index + 1, std::ssize(stamps) - 1)] -
                              stamps[std::max<int64_t>(stamp_index - 1, 0)];

@@ -1,4 +1,4 @@
-#include "netcdf/output/file_checksum.h"
+#include "netcdf/file/file_checksum.h"
 
 #include <fcntl.h>
 #include <unistd.h>
