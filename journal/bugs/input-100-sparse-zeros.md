@@ -22,6 +22,17 @@ An island of zeros in water of 4 °C, or in a flux, is now found by the step at 
 
 Zeros of a flux at the grid's edge, or in one row, may be the night, and need a step of 70 W/m² per degree of the file's cells, twice that of a sunrise.
 
-**Remains.** A smaller step, a single zero, or a patch in water within 2 K of 0 °C, which rounded polar data has too. A current of 0 means the same as a missing one, except in the mean of a coastal cell.
+Under four cells of a flux need that step with one sign on all sides, and must be 0 in a steady input or in several records. The flux over an island passes through 0 at dawn, so one record of a series is no evidence.
 
-**Test.** `test_island_of_zeros_in_a_flux_needs_a_key` and those of input-11.
+**No fix for these,** because ordinary files have the same bytes:
+
+| Zeros | Equal |
+|---|---|
+| In water near 0 °C | Rounded polar temperatures |
+| In a flux with a smaller step | A sunrise, or a front where a rounded flux changes sign |
+| In a flux with missing values | A model's flux under sea ice, whose land is missing |
+| In currents | Still water. A current of 0 also means the same as a missing one, except in the mean of a coastal cell. |
+
+**Not attempted.** The test of under four cells sees one batch of records on the job's grid. So it misses a series with one record per file, and a zero that a mean or an interpolation has mixed with other values.
+
+**Test.** `test_island_of_zeros_in_a_flux_needs_a_key`, `test_single_zero_of_a_flux_needs_a_key_unless_the_flux_passes_through_it` and those of input-11.

@@ -18,6 +18,16 @@ temperature that lies over 5 K below most of its rim.
 
 A later review, by a model, showed that -1.8 and 1 °C still passed in water of 22 °C, as did one row. Any plateau under 5 °C, and one row, now need the key if the step exceeds 10 K.
 
-**Remains.** Land of -1 beside water of 2 °C, of 5 °C or more, in uniform water, or in a level that also has missing values. A polar file or an idealized one can have the same bytes.
+The step of 10 K now suffices for any temperature, as after `cdo setmisstoc,10`, and in a level with missing values. An idealized block that much colder than a varying field needs `missing_value = []`.
 
-**Test.** `test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key` and `test_patch_that_may_be_water_is_data` in `tests/netcdf/test_land_values.py`.
+**No fix for the rest.** Each has a correct file with the same bytes, which 0.5.0 read correctly and which a key would stop:
+
+| Land of | Equals |
+|---|---|
+| -1 °C beside water of 2 °C, or any smaller step | Polar water under ice, or a mixed patch in a rounded analysis |
+| Any value in uniform water, or above the water around it | The block of an idealized experiment |
+| A plateau that adjoins missing values | A frozen bay |
+
+With a bathymetry, the test of the job's land applies to them.
+
+**Test.** `test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key`, `test_plateau_far_below_varying_water_needs_a_key` and `test_patch_that_may_be_water_is_data` in `tests/netcdf/test_land_values.py`.

@@ -26,6 +26,14 @@ A cell's mean does not show them, so a flux with under 1% of them passed, althou
 Test: `test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land`. It costs up to 52 KiB of the description per input.
 
 **Open.** A data set of 0.5.0 has no such record, and no safe fix exists for it: a cell of 15 values of 200 and one 0 has the same stored mean as a cell of 16 values of 187.5.
+With the programs of 0.5.0, those two files gave equal descriptions and blobs.
 Refusing all such data sets would refuse the right ones too. Deleting the data set and importing it again gives it the record.
-A description has 256 KiB, so the record ends after 2,000 runs of equal cells, and later cells count as free of zeros. A separate blob would have no limit, but a repeated import of a stored data set would then have other content.
-Refusing every truncated record on other land would close that form, and was not built: it would refuse valid data sets that run today, as [input-772](input-772-truncated-zero-pattern.md) did.
+A description has 256 KiB, so the record ends after 2,000 runs of equal cells. A separate blob would have no limit, but a repeated import of a stored data set would then have other content.
+
+**Fix for a truncated record.** Beyond its end, the land within a wet cell counts as zeros, since nothing excludes them. A dry cell shows its own value, and counts as free of zeros, as
+[input-772](input-772-truncated-zero-pattern.md) requires. Test: `test_small_islands_beyond_a_truncated_zero_pattern_need_a_key`.
+
+**Cost.** Such a data set is refused, rightly or not, for a job whose land is mostly smaller than a cell. An import with `missing_value` or with the basin resolves that.
+
+**Remains.** Beyond the end, a dry cell that the file lacks counts as land without zeros, so a file with both missing coasts and zero islands passes. Omitting those cells would leave only the coastal ones,
+and so refuse every large flux with missing land and one constant zero anywhere. The two differ only within cells, which the data set does not store.

@@ -11,9 +11,23 @@ of a record, all are data, as in 0.5.0.
 
 A sunrise may explain up to 35 W/m² per degree of distance: the local variation alone failed in the Baltic and the Red Sea, where one cell is lit first.
 
-**Rejected.** Following a patch of zeros along the coast: one night cell would turn a file's wider coast into zeros in daylight. Comparing records:
-each is converted alone.
-
-**Cost.** A record that also has a wider coast than the job still lacks the zeros of its bays.
+**Rejected.** Following a patch of zeros along the coast: one night cell would turn a file's wider coast into zeros in daylight.
 
 **Test.** `test_night_reaches_the_end_of_a_bay` in `tests/netcdf/test_land_values.py`.
+
+## A wider coast in a series
+
+One cell of the file's land in the job's water made all unconfirmed zeros of a record missing, also those of a bay at night.
+
+**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the constant cells. If one of them is implausible in any record, they are land in all,
+and the remaining cells are judged without them. A series without such a cell keeps its bits.
+
+**Rejected.** Taking every zero of a varying cell for data: the files of one series may have different coasts.
+
+**Cost.** With a wider coast, or a polar night, the series is converted twice. Otherwise the first pass ends with the first batch that has daylight everywhere.
+
+**No fix for a bay that is 0 in every record,** as in a steady flux or a polar night. Take the file of `test_night_reaches_a_bay_beside_a_wider_coast`. Its producer's land either includes the
+four western cells of the bay, or these are water at night. Both producers write the same bytes, and the coast is wider than the job's in both. The true fluxes differ, so no rule is right for both.
+A key could tell them apart only by listing cells, which is what missing values in the file do. The reader uses the nearest flux, which lies within a sunrise of 0, because the zero was plausible.
+
+**Test.** `test_night_of_a_series_reaches_a_bay_beside_a_wider_coast` and `test_polar_night_of_a_series_stays_in_its_bay`.

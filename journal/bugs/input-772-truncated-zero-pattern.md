@@ -8,6 +8,6 @@
 
 **Fix.** The other cells count as free of zeros, so a truncated record refuses only what the file's test refuses.
 
-**Cost.** Such a record detects less.
+**Cost.** Such a record detects less. Land within wet cells [now counts as zeros](input-123-data-set-of-another-basin.md#zeros-on-land-that-is-smaller-than-a-cell).
 
 **Test.** `test_truncated_zero_pattern_does_not_stand_for_all_land` in `tests/netcdf/test_input_basins.py`.

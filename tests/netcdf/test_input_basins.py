@@ -345,3 +345,34 @@ def test_truncated_zero_pattern_does_not_stand_for_all_land(
         cluster.run("input", "import", job_path, "--name", f"wide-{name}")
     inputs = {"data_set": ["wide-floor", "wide-flux"]}
     cluster.run("inputs", write_job({"dt_s": 1, "inputs": inputs}))
+
+
+def test_small_islands_beyond_a_truncated_zero_pattern_need_a_key(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """Scattered zeros fill the pattern before the islands in the north, which are 0 too."""
+    axes = {"lat": np.arange(0.125, 60, 0.25), "lon": np.arange(0.125, 160, 0.25)}
+    y, x = np.meshgrid(*axes.values(), indexing="ij")
+    is_island = (x % 10 == 0.125) & (y == 58.125)
+    is_zero = is_island | (np.random.default_rng(0).random(x.shape) < 0.011) & (y < 45)
+    dataset = make_dataset(10, **axes)
+    for name, values, units in (
+        ("floor", np.where(is_island, np.nan, 60), "m"),
+        ("flux", np.where(is_zero, 0, 200.0), "W/m2"),
+    ):
+        dataset[name] = (("lat", "lon"), values, {"units": units, "positive": "down"})
+    dataset.to_netcdf(tmp_path / "input.nc")
+
+    def write_job(model: Table) -> Path:
+        (tmp_path / "job.toml").write_text(format_toml({"steps": 1, "slices": 1, "model": model}))
+        return tmp_path / "job.toml"
+
+    region = {"longitude": [0, 160], "latitude": [0, 60], "resolution_degrees": 0.5}
+    files = {"bathymetry": make_input("floor"), "surface_heat_flux": make_input("flux")}
+    for name, table in files.items():
+        job_path = write_job({"region": region, "inputs": {name: table}})
+        cluster.run("input", "import", job_path, "--name", f"islands-{name}")
+    data_sets = {"data_set": [f"islands-{name}" for name in files]}
+    for model in ({"region": region, "inputs": files}, {"inputs": data_sets}):
+        process = cluster.run("inputs", write_job(model | {"dt_s": 1}), exit_code=2)
+        assert "fill value" in process.stdout + process.stderr

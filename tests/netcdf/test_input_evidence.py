@@ -246,3 +246,40 @@ def test_numbered_files_are_not_taken_for_years(tmp_path: Path) -> None:
     assert read_outcome(1720) == "2019-01-15"
     outcome = read_outcome(1820)
     assert outcome == "2019-01-15", outcome
+
+
+@pytest.mark.parametrize("history", ["ncra all.nc input.nc", "ncra h_0001.nc h_0013.nc input.nc"])
+def test_mean_of_unknown_years_needs_start_date_unless_it_lies_in_mid_month(
+    tmp_path: Path, history: str
+) -> None:
+    def read_date(stamp: str) -> str:
+        dataset = make_records([stamp], [10]).assign_attrs(history=history)
+        return read_start_date(tmp_path, dataset, convention="monthly-means")
+
+    # The means of two Januaries that are stamped in their middles, and on their first days.
+    assert "start_date" in read_date("2001-07-18T00")
+    assert "start_date" in read_date("2001-07-02T12")
+    # The means of July's days, stamped at their starts, middles and ends.
+    for stamp in ("2001-07-16T00", "2001-07-16T12", "2001-07-17T00"):
+        assert read_date(stamp) == "2001-07-16"
+
+
+def test_mean_of_named_years_keeps_any_stamp_in_its_month(tmp_path: Path) -> None:
+    history = "ncra t_200109.nc t_200209.nc t_200309.nc input.nc"
+    dataset = make_records(["2002-09-01"], [10]).assign_attrs(history=history)
+    assert read_start_date(tmp_path, dataset, convention="monthly-means") == "2002-09-16"
+
+
+@pytest.mark.parametrize("later_days", [np.r_[34:60], []], ids=["middle", "end"])
+def test_file_of_weekly_means_is_not_read_as_days_between_gaps(
+    tmp_path: Path, later_days: np.ndarray
+) -> None:
+    solver = CommandSolver(tmp_path)
+    parts = [np.r_[0:20], np.r_[26, 33], np.array(later_days, int) + 6]
+    for index, days in enumerate(part for part in parts if len(part)):
+        dataset = make_records(np.datetime64("2019-01-01") + days, 1 + days / 2)
+        solver.write_input(dataset, f"part_{index}.nc")
+    keys = {"path": "part_*.nc", "max_gap_days": 8}
+    inputs = {"surface_temperature": make_input(**keys, time_stamp="end")}
+    assert "7 days from the nearest one" in solver.read_refusal(inputs)
+    assert solver.read_forcing("2019-01-27 12:00", **keys, convention="daily-means") == 14

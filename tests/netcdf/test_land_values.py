@@ -9,6 +9,7 @@ from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
     make_dataset,
+    make_input,
     read_flux,
     read_initial_state,
     write_basin,
@@ -270,3 +271,80 @@ def test_patch_is_found_on_a_finer_grid(tmp_path: Path, resolution_degrees: floa
         read_initial_state(tmp_path, dataset, exit_code=2, region=region)[1], missing_value=[0]
     )
     read_initial_state(tmp_path, make_field_with_patch(1.5, 0), region=region)
+
+
+def read_hourly_sunlight(
+    solver: CommandSolver, is_water: np.ndarray, sunlight: np.ndarray, file_count: int
+) -> np.ndarray:
+    """Returns the flux of the middle row at the first record of `sunlight` [time][1][y][x]."""
+    axes = {"lat": np.arange(40.0, 45), "lon": 10.0 + np.arange(sunlight.shape[-1])}
+    dataset = make_dataset(sunlight, **axes)
+    dataset["time"] = ("time", np.arange(len(sunlight)), {"units": "hours since 2019-1-1"})
+    for index, records in enumerate(np.array_split(np.arange(len(sunlight)), file_count)):
+        solver.write_input(dataset.isel(time=records), f"sun_{index}.nc")
+    flux = make_input(path="sun_*.nc", convention="instants", **FLUX_KEYS)
+    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
+    return (solver.compute_surface(inputs | {"surface_heat_flux": flux}, dt_s=410)[2] - 10) * 1e5
+
+
+def make_morning(column_count: int, sunrise_column: int) -> np.ndarray:
+    """Six hourly records, in the first of which the sun rises at `sunrise_column`."""
+    columns = np.arange(column_count) + 15 * np.arange(6).reshape(-1, 1, 1, 1)
+    return np.maximum(0, 10 * (columns - sunrise_column)) + np.zeros((5, 1))
+
+
+@pytest.mark.parametrize("file_count", [1, 6])
+def test_night_of_a_series_reaches_a_bay_beside_a_wider_coast(
+    solver: CommandSolver, file_count: int
+) -> None:
+    columns, sunlight = np.arange(30), make_morning(30, sunrise_column=3)
+    is_water = ((columns >= 9) & (columns < 28)) | (np.arange(5)[:, None] == 2)
+    values = np.where(is_water & (columns < 29), sunlight, 0)
+    fluxes = read_hourly_sunlight(solver, is_water, values, file_count)
+    np.testing.assert_allclose(fluxes, sunlight[0, 0, 2, np.minimum(columns, 28)], atol=1e-3)
+
+
+@pytest.mark.parametrize("file_count", [1, 6])
+def test_land_of_a_series_is_no_sunrise(solver: CommandSolver, file_count: int) -> None:
+    columns, sunlight = np.arange(12), make_morning(12, sunrise_column=1)
+    values = np.where(columns >= 3, sunlight, 0)
+    fluxes = read_hourly_sunlight(solver, columns >= 2, values, file_count)
+    assert fluxes[2] == pytest.approx(sunlight[0, 0, 2, 3], abs=1e-3)
+
+
+def test_polar_night_of_a_series_stays_in_its_bay(solver: CommandSolver) -> None:
+    columns = np.arange(16)
+    sunlight = make_morning(16, sunrise_column=3)[:1] * np.linspace(1, 2, 6).reshape(-1, 1, 1, 1)
+    is_water = (columns >= 9) | (np.arange(5)[:, None] == 2)
+    fluxes = read_hourly_sunlight(solver, is_water, np.where(is_water, sunlight, 0), file_count=1)
+    np.testing.assert_allclose(fluxes, sunlight[0, 0, 2], atol=1e-3)
+
+
+@pytest.mark.parametrize(("value", "corner_value"), [(10, 22), (-1, np.nan)])
+def test_plateau_far_below_varying_water_needs_a_key(
+    tmp_path: Path, value: float, corner_value: float
+) -> None:
+    dataset = make_field_with_patch(22 + RAMP, value)
+    dataset.thetao[0, 0, 0] = corner_value
+    select_choices(read_initial_state(tmp_path, dataset, exit_code=2)[1], missing_value=[value])
+
+
+@pytest.mark.parametrize(
+    ("island_fluxes", "eastern_flux", "needs_key"),
+    [([0], -200, True), ([0, 0], -200, True), ([0, 30], -200, False), ([0], 200, False)],
+    ids=["steady", "series", "dawn", "front"],
+)
+def test_single_zero_of_a_flux_needs_a_key_unless_the_flux_passes_through_it(
+    solver: CommandSolver, island_fluxes: list[float], eastern_flux: float, needs_key: bool
+) -> None:
+    axis = np.arange(0.5, 40)
+    values = np.where(axis > 11, eastern_flux, -200) + np.zeros((len(island_fluxes), 1, 40, 1))
+    values[:, 0, 10, 10] = island_fluxes
+    dataset = make_dataset(values, lat=axis, lon=axis)
+    dataset["time"] = ("time", np.arange(len(values)), {"units": "hours since 2019-1-1"})
+    flux = solver.write_input(dataset, units="W/m2", positive="down", convention="instants")
+    inputs = write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
+    if needs_key:
+        select_choices(solver.read_refusal(inputs, dt_s=410), missing_value=[0])
+    else:
+        assert solver.compute_surface(inputs, dt_s=410)[10, 10] == pytest.approx(10, abs=1e-7)

@@ -101,12 +101,12 @@ struct CommandPaths {
   std::string output;
 };
 
-// `words` are a command of NCO or CDO. Without an output option, the last file is the output.
 bool has_four_digits(const std::string& path) {
   static const std::regex kPattern("[0-9]{4}");
   return std::regex_search(path, kPattern);
 }
 
+// `words` are a command of NCO or CDO. Without an output option, the last file is the output.
 CommandPaths parse_command_paths(const std::vector<std::string>& words) {
   CommandPaths paths;
   bool is_output = false;
@@ -225,7 +225,7 @@ bool has_time_selection(const Variable& variable, const Variable& time) {
 
 RecordAveraging identify_record_averaging(const Variable& variable, const Variable& time,
                                           int stamp_year) {
-  bool has_mean = false, has_stride = false, has_fractional_year = false;
+  bool has_mean = false, has_stride = false, has_fractional_year = false, has_known_years = false;
   std::set<std::string> averaged_paths;  // The files whose records were all averaged.
   // A selection follows the mean of its result.
   for (const auto& [line, selects_times, has_unknown_hyperslab] :
@@ -246,8 +246,13 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     }
     const CommandPaths paths = parse_command_paths(words);
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
-    if (is_mean || (is_concatenation && !selects_times))
+    if (is_mean || (is_concatenation && !selects_times)) {
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
+      has_known_years |= paths.inputs.size() > 1 &&
+                         std::ranges::any_of(paths.inputs, [&](const std::string& path) {
+                           return remove_year(path, std::to_string(stamp_year)) != path;
+                         });
+    }
     // Such files may be of any years.
     has_fractional_year |=
         is_mean && paths.inputs.size() > 1 && std::ranges::none_of(paths.inputs, has_four_digits);
@@ -255,7 +260,8 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
   }
   if (has_stride) return RecordAveraging::kStrided;
   if (has_fractional_year) return RecordAveraging::kFractionalYear;
-  return has_mean ? RecordAveraging::kUnstrided : RecordAveraging::kNone;
+  if (!has_mean) return RecordAveraging::kNone;
+  return has_known_years ? RecordAveraging::kUnstrided : RecordAveraging::kUnknownYears;
 }
 
 std::string find_monthly_resampling(const Variable& variable, RecordAveraging averaging) {

@@ -86,7 +86,7 @@ class FieldConverter {
     RETURN_IF_ERROR(masked);
     const LandValueLocator locator(field_.type, grid_, water, *masked, *unmasked,
                                    conversion_.convert(marker), records_);
-    if (options.land_value) return locator.restore_water_values();
+    if (options.land_value) return locator.restore_water_values(series_land_);
     InputResult<ZeroPattern> zero_pattern = zeros.check_land(*masked, *unmasked);
     RETURN_IF_ERROR(zero_pattern);
     zero_pattern_ = *std::move(zero_pattern);
@@ -96,6 +96,7 @@ class FieldConverter {
   }
 
   const ZeroPattern& get_zero_pattern() const { return zero_pattern_; }
+  const SeriesLand& get_series_land() const { return series_land_; }
 
  private:
   bool is_in_kelvins() const { return conversion_.offset < -273; }
@@ -123,7 +124,8 @@ class FieldConverter {
                                        const WaterMask& water) const {
     const std::optional<FillPatch> patch = find_fill_patch(
         field_.type, grid_, water, records.values,
-        {count_cells_per_file_cell(kLongitude), count_cells_per_file_cell(kLatitude)});
+        {count_cells_per_file_cell(kLongitude), count_cells_per_file_cell(kLatitude)},
+        /*is_steady=*/records_.front().date.empty());
     if (!patch) return {};
     return request_missing_value(
         fmt::format("unlike the values around them, those of {} cells from {}", patch->cell_count,
@@ -198,6 +200,7 @@ class FieldConverter {
   UnitConversion conversion_;
   ValueMask mask_;
   ZeroPattern zero_pattern_;
+  SeriesLand series_land_;
 };
 
 // `cdo divc` keeps the attribute `units`, and a second division would remove the flux.
@@ -233,7 +236,7 @@ InputResult<ConvertedRecords> convert_records(const OceanField& field,
                           field.source.get_variable().get_packing_error() *
                                   std::abs(conversion.multiplier) / conversion.divisor +
                               std::numeric_limits<float>::epsilon() * max_magnitude,
-                          converter.get_zero_pattern()};
+                          converter.get_zero_pattern(), converter.get_series_land()};
 }
 
 }  // namespace parareal::netcdf

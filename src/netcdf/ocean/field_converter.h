@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/result.h"
+#include "netcdf/ocean/land_value.h"
 #include "netcdf/ocean/record_selection.h"
 #include "netcdf/ocean/zero_pattern.h"
 
@@ -13,6 +14,7 @@ struct ConvertedRecords {
   RegriddedField field;
   double precision = 0;        // Bounds the error of packing a value or of rounding it to float.
   ZeroPattern zero_pattern{};  // Common to all records.
+  SeriesLand series_land{};    // Only with land_value.
 };
 
 // `records` lie in the one file of `field`, and have the same conversion.

@@ -23,15 +23,15 @@ struct FileCellSize {
 // Returns at least four connected cells of one level of `records` that lie in the job's water,
 // adjoin no missing value, and have one value that differs from most around them:
 // - 0 degC, by over 2 K.
-// - An initial temperature below 0 degC at which sea water does not freeze, by over 5 K, or another
-//   one below 5 degC, by over 10 K, unless the cells around them have under three values, as in an
-//   idealized field.
+// - Another initial temperature, by over 10 K, unless the cells around them have under three
+//   values, as in an idealized field. Below 0 degC, 5 K suffice if sea water does not freeze at it.
 // - A flux of 0, by over 35 W/m^2.
-// The last two need a level without a missing value, and so without another way to mark land. One
-// row or column needs 10 K or 70 W/m^2 per degree, as does a flux at an edge of the grid, which may
-// be the night.
+// The 5 K and the flux need a level without a missing value, and so without another way to mark
+// land. One row or column needs 10 K or 70 W/m^2 per degree, as does a flux at an edge of the grid,
+// which may be the night. Fewer cells of a flux need that step on all sides, with one sign, and
+// must be 0 in all `records`, of which there are several unless the input `is_steady`.
 std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
                                          const WaterMask& water, std::span<const double> records,
-                                         const FileCellSize& file_cell_size);
+                                         const FileCellSize& file_cell_size, bool is_steady);
 
 }  // namespace parareal::netcdf

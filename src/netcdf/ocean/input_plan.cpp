@@ -211,6 +211,14 @@ Result<void> check_period_use(const InputOptions& options, const InputPlan& plan
                     options.key_sources.at("period_s"));
 }
 
+// The mean of a month's records lies within half a day of its middle, unless they span years.
+bool is_mean_of_one_month(const Calendar& calendar, const RecordTime& record) {
+  constexpr double kMaxOffsetDays = 0.51;
+  const double local_stamp = record.stamp + record.zone_days;
+  const double month = std::floor(calendar.convert_to_month_number(local_stamp));
+  return std::abs(calendar.convert_from_month_number(month + 0.5) - local_stamp) < kMaxOffsetDays;
+}
+
 // Whether NCO's mean over years may have moved the stamps of `times` by half a year.
 bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) {
   const RecordAveraging averaging = times.record_averaging;
@@ -224,6 +232,10 @@ bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) 
   if (const auto are_in_own_months =
           all_times ? are_stamps_in_own_months(*all_times) : std::nullopt) {
     return !*are_in_own_months;
+  }
+  if (averaging == RecordAveraging::kUnknownYears) {
+    return times.max_file_record_count == 1 && field.options.time_reading == TimeReading::kMonth &&
+           !is_mean_of_one_month(times.calendar, times.records.front());
   }
   // Both keys are true of a mean over whole years.
   return averaging == RecordAveraging::kStrided ||

@@ -18,6 +18,31 @@ constexpr double kMaxPolarGradientWM2PerDegree = 7;
 
 }  // namespace
 
+void SeriesLand::add_records(const SeriesLand& other) {
+  points_.resize(other.points_.size());
+  for (size_t index = 0; index < points_.size(); ++index) {
+    points_[index].has_only_value &= other.points_[index].has_only_value;
+    points_[index].is_unconfirmed |= other.points_[index].is_unconfirmed;
+    points_[index].is_implausible |= other.points_[index].is_implausible;
+  }
+}
+
+bool SeriesLand::has_candidates() const {
+  return points_.empty() || std::ranges::any_of(points_, &Point::has_only_value);
+}
+
+WaterMask SeriesLand::remove_land(WaterMask water) const {
+  const auto is_land = [](const Point& point) {
+    return point.has_only_value && point.is_implausible;
+  };
+  if (std::ranges::none_of(points_, is_land)) return water;
+  for (size_t index = 0; index < points_.size(); ++index) {
+    if (points_[index].has_only_value && points_[index].is_unconfirmed)
+      water[index].wet_fraction = 0;
+  }
+  return water;
+}
+
 // Is empty until a number is added.
 struct LandValueLocator::ValueRange {
   double minimum = NAN;
@@ -161,7 +186,8 @@ bool LandValueLocator::is_data(size_t index) const {
          });
 }
 
-Result<void> LandValueLocator::restore_record(size_t first_index, std::span<double> values) const {
+Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
+                                                    std::span<double> values) const {
   // As the sunlight of a night.
   const bool is_uniform_flux =
       type_.quantity == Quantity::kHeatFlux &&
@@ -172,11 +198,14 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
     range.add_value(get_known_value(index));
   std::vector<size_t> plausible_indexes;
   std::optional<size_t> land_index;
+  std::vector<SeriesLand::Point> points(water_.size(), {.has_only_value = false});
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
         !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
       continue;
     }
+    SeriesLand::Point& point = points[index - first_index];
+    point.has_only_value = !is_open_water(index);
     if (is_uniform_flux || is_data(index)) {
       values[index] = unmasked_.values[index];
       if (type_.quantity == Quantity::kTemperature &&
@@ -191,8 +220,10 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
     } else if (may_be_data(index, range)) {
       plausible_indexes.push_back(index);
+      point.is_unconfirmed = true;
     } else {
       land_index = index;
+      point.is_unconfirmed = point.is_implausible = true;
     }
   }
   // A file without land in the job's water has the job's coast and floor.
@@ -205,13 +236,16 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
                       "value makes all such cells missing, and missing_value = [] makes them data",
                       format_position(*land_index), format_position(plausible_indexes.front()));
   }
-  return {};
+  return SeriesLand(std::move(points));
 }
 
-Result<RegriddedField> LandValueLocator::restore_water_values() const {
+Result<RegriddedField> LandValueLocator::restore_water_values(SeriesLand& series_land) const {
   RegriddedField result = masked_;
-  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size())
-    RETURN_IF_ERROR(restore_record(first_index, result.values));
+  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size()) {
+    const Result<SeriesLand> record_land = restore_record(first_index, result.values);
+    RETURN_IF_ERROR(record_land);
+    series_land.add_records(*record_land);
+  }
   return result;
 }
 

@@ -10,6 +10,31 @@
 
 namespace parareal::netcdf {
 
+// What the records of a series show about the file's land in the job's coastal water. Land has the
+// land_value in every record, whereas a bay has it only at night.
+class SeriesLand {
+ public:
+  struct Point {
+    bool has_only_value = true;   // In every record.
+    bool is_unconfirmed = false;  // In some record, no open water confirms the value as data.
+    bool is_implausible = false;  // In some record, it also does not fit the values around it.
+  };
+
+  SeriesLand() = default;
+  explicit SeriesLand(std::vector<Point> points) : points_(std::move(points)) {}
+
+  // A default-constructed object has no records.
+  void add_records(const SeriesLand& other);
+  // Whether further records could still show any land.
+  bool has_candidates() const;
+  // If a point with only the value is implausible, the file's coast is wider than the job's. All
+  // unconfirmed points with only the value are then land, and dry in the result.
+  WaterMask remove_land(WaterMask water) const;
+
+ private:
+  std::vector<Point> points_;
+};
+
 // The constructor's arguments must outlive the object.
 class LandValueLocator {
  public:
@@ -22,7 +47,8 @@ class LandValueLocator {
   // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
   // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
   // confirmed temperature is implausible, or if a three-dimensional one may be either land or data.
-  Result<RegriddedField> restore_water_values() const;
+  // Adds the records to `series_land`.
+  Result<RegriddedField> restore_water_values(SeriesLand& series_land) const;
 
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
   // temperatures of the adjacent cells, and those have no missing value.
@@ -39,7 +65,7 @@ class LandValueLocator {
   bool may_be_data(size_t index, const ValueRange& record_range) const;
   bool continues_flux(size_t index, const ValueRange& record_range) const;
   double get_known_value(size_t index) const;
-  Result<void> restore_record(size_t first_index, std::span<double> values) const;
+  Result<SeriesLand> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
   double measure_distance_from_neighbours(size_t index, bool includes_levels) const;
   std::string format_position(size_t index) const;

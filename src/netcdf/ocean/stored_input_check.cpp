@@ -67,15 +67,16 @@ class StoredInputChecker {
       is_constant = value && std::abs(*value - *constant) <= 1e-9 * std::abs(*constant);
       return is_constant;
     }));
-    if (!is_constant) constant.reset();
-    if (!constant &&
-        ZeroPattern::parse_description(input_.zero_pattern, water_.size()).covers_most_land(water_))
-      constant = 0;
-    if (!constant) return {};
+    is_constant = is_constant && constant;
+    if (!is_constant &&
+        !ZeroPattern::parse_description(input_.zero_pattern, water_).covers_most_land(water_)) {
+      return {};
+    }
     return make_error(ErrorCode::kInvalidArgument,
-                      "most values on the job's land are {:.9g} {}, which may be a fill value that "
+                      "most values on the job's land {} {:.9g} {}, which may be a fill value that "
                       "no missing_value declares",
-                      *constant, input_.type.units);
+                      is_constant ? "are" : "can be", is_constant ? *constant : 0,
+                      input_.type.units);
   }
 
   Result<void> check_missing_values(bool reads_all_records) const {

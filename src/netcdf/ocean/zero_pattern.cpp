@@ -24,7 +24,8 @@ ZeroPattern::ZeroPattern(const RegriddedField& masked, const RegriddedField& unm
   }
 }
 
-ZeroPattern ZeroPattern::parse_description(const json& description, size_t point_count) {
+ZeroPattern ZeroPattern::parse_description(const json& description, const WaterMask& water) {
+  const size_t point_count = water.size();
   ZeroPattern pattern;
   for (const json& run : description) {
     if (!run.is_array() || run.size() != 3 || !run[0].is_number_unsigned() || !run[1].is_number() ||
@@ -35,7 +36,12 @@ ZeroPattern ZeroPattern::parse_description(const json& description, size_t point
                            std::min(run[0].get<size_t>(), point_count - pattern.points_.size()),
                            Point{run[1].get<float>(), run[2].get<float>()});
   }
-  pattern.points_.resize(point_count, {.valid_fraction = 1, .zero_fraction = 0});
+  const bool is_truncated = description.size() == kMaxRunCount;
+  for (const WaterPoint& point : std::span(water).subspan(pattern.points_.size())) {
+    const bool may_hide_zeros = is_truncated && point.wet_fraction > 0;
+    pattern.points_.push_back(
+        {.valid_fraction = 1, .zero_fraction = may_hide_zeros ? 1 - point.wet_fraction : 0});
+  }
   return pattern;
 }
 

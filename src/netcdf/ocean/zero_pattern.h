@@ -16,9 +16,9 @@ class ZeroPattern {
   ZeroPattern(const RegriddedField& masked, const RegriddedField& unmasked, size_t offset,
               size_t point_count);
 
-  // Returns `point_count` points. Those that `description` does not cover have values, but no
-  // zeros.
-  static ZeroPattern parse_description(const nlohmann::json& description, size_t point_count);
+  // Returns a point for each of `water`. Beyond a truncated `description`, the land of a partly wet
+  // point counts as zeros, because its mean cannot exclude them. A dry point shows its own value.
+  static ZeroPattern parse_description(const nlohmann::json& description, const WaterMask& water);
   // A run-length encoding of limited size, so it may cover only the first points.
   nlohmann::json format_description() const;
 
