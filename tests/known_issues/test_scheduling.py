@@ -115,11 +115,3 @@ def test_first_task_leaves_a_very_slow_node() -> None:
         "GangSlotsTest.DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne",
         "the slow node has kept the task",
     )
-
-
-@known_issue("hang-798", is_race=True)
-def test_iterating_runs_that_fit_a_cache_one_at_a_time_do_not_back_off() -> None:
-    run_disabled_simulator_test(
-        "StateSpaceTest.DISABLED_RunsThatFitOneAtATimeEndWithoutABackoff",
-        "a run has waited for its backoff",
-    )

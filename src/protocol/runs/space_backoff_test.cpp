@@ -51,5 +51,26 @@ TEST_F(SpaceBackoffTest, SliceThatSharedTheDiskResumesOnceItFitsButNotForEver) {
   EXPECT_TRUE(must_wait(kDiskBytes));
 }
 
+TEST_F(SpaceBackoffTest, SliceIsRetriedThreeTimesOnceOtherRunsHaveLeft) {
+  exhaust_disk(22);
+  for (int count = 0; count < 4; ++count) {
+    exhaust_disk(22);
+    test.advance_time({20});
+    backoff.record_sharing(test.context.runtime, /*is_shared=*/true);
+    backoff.record_sharing(test.context.runtime, /*is_shared=*/false);
+    EXPECT_TRUE(must_wait(kDiskBytes)) << "their blobs are still on the disk";
+    test.advance_time({12});
+    backoff.record_sharing(test.context.runtime, /*is_shared=*/false);
+    EXPECT_EQ(must_wait(kDiskBytes), count == 3);
+  }
+}
+
+TEST_F(SpaceBackoffTest, SliceThatNeverSharedTheDiskIsNotRetriedEarly) {
+  for (int count = 0; count < 2; ++count) exhaust_disk(22);
+  test.advance_time({20});
+  backoff.record_sharing(test.context.runtime, /*is_shared=*/false);
+  EXPECT_TRUE(must_wait(kDiskBytes));
+}
+
 }  // namespace
 }  // namespace parareal

@@ -353,11 +353,27 @@ void Slice::claim_disk_space(bool may_work, bool has_job) {
   space_claim_.set_states(state_count + input_count, size_bytes, run_->get_precedence().get_rank());
 }
 
-bool Slice::is_backing_off() const {
+bool Slice::has_backoff(int slice_index) const {
   const Runtime& runtime = context_.runtime;
-  return !is_saved() && run_->get_space_backoff().must_wait(
-                            runtime, slice_index_, runtime.get_environment().get_free_disk_bytes(),
-                            run_->get_state_size_bytes());
+  return run_->get_space_backoff().must_wait(runtime, slice_index,
+                                             runtime.get_environment().get_free_disk_bytes(),
+                                             run_->get_state_size_bytes());
+}
+
+bool Slice::has_exhausted_disk() const {
+  return computation_ && !is_saved() &&
+         run_->get_space_backoff().get_max_slice_bytes(slice_index_) > 0;
+}
+
+int64_t Slice::estimate_used_bytes() const {
+  if (!computation_ || has_backoff(run_->get_progress().saved_count())) return 0;
+  return std::max(log_.count_blob_bytes(),
+                  run_->get_space_backoff().get_max_slice_bytes(slice_index_));
+}
+
+void Slice::record_other_runs_bytes(int64_t size_bytes) {
+  run_->get_space_backoff().record_sharing(
+      context_.runtime, size_bytes >= kSolveStateCount * run_->get_state_size_bytes());
 }
 
 bool Slice::awaits_unreserved_space() const {

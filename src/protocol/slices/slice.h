@@ -38,6 +38,12 @@ class Slice {
   bool has_expired() const;
   // On a leaving node: whether its exit loses nothing of this slice that another node could keep.
   bool has_handed_over() const;
+  // Whether this is its run's first unsaved slice, and has filled this node's disk.
+  bool has_exhausted_disk() const;
+  // The size of the blobs that the slice has here or is about to have. 0 while its run backs off.
+  int64_t estimate_used_bytes() const;
+  // `size_bytes` is the total of estimate_used_bytes over the other runs. Needs has_exhausted_disk.
+  void record_other_runs_bytes(int64_t size_bytes);
   pb::SliceActivity get_activity() const;
   bool has_sent_message() const {
     return computation_ && !(computation_->get_output().messages.empty() &&
@@ -72,7 +78,8 @@ class Slice {
   void track_disk_space(bool is_owner);
   void claim_disk_space(bool may_work, bool has_job);
   // Whether the slice has repeatedly filled this node's disk, which it now leaves to other runs.
-  bool is_backing_off() const;
+  bool is_backing_off() const { return !is_saved() && has_backoff(slice_index_); }
+  bool has_backoff(int slice_index) const;
   bool must_wait_for_space() const;
   bool awaits_unreserved_space() const;
   // 0 unless this is a compute node, and all earlier slices have accepted.

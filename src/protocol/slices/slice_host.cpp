@@ -43,7 +43,29 @@ void SliceHost::handle_tick() {
       !has_routing_changed) {
     return;
   }
+  update_space_backoffs();
   for (const auto& [key, slice] : slices_) slice->handle_tick();
+}
+
+// A slice whose backoff ends counts for the later ones at once, so they resume one at a time.
+void SliceHost::update_space_backoffs() {
+  const auto has_exhausted_disk = [](const auto& entry) {
+    return entry.second->has_exhausted_disk();
+  };
+  if (std::ranges::none_of(slices_, has_exhausted_disk)) return;
+  std::map<std::string_view, int64_t> bytes_by_run_id;
+  int64_t total_bytes = 0;
+  for (const auto& [key, slice] : slices_) {
+    const int64_t size_bytes = slice->estimate_used_bytes();
+    bytes_by_run_id[key.first] += size_bytes;
+    total_bytes += size_bytes;
+  }
+  for (const auto& [key, slice] : slices_) {
+    if (!slice->has_exhausted_disk()) continue;
+    const int64_t former_bytes = slice->estimate_used_bytes();
+    slice->record_other_runs_bytes(total_bytes - bytes_by_run_id[key.first]);
+    total_bytes += slice->estimate_used_bytes() - former_bytes;
+  }
 }
 
 void SliceHost::handle_slice_message(const pb::Envelope& message) {

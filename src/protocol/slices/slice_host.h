@@ -21,6 +21,7 @@ class SliceHost {
  private:
   using SliceKey = std::pair<std::string, int>;
 
+  void update_space_backoffs();
   void handle_slice_message(const pb::Envelope& message);
   void handle_activity_query(const pb::Envelope& message);
 

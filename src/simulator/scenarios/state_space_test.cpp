@@ -152,12 +152,12 @@ double measure_iterating_runs_s(int run_count, int cache_state_count, uint64_t s
   return std::chrono::duration<double>(scenario.get_loop().get_time() - start_time).count();
 }
 
-// hang-798
-TEST(StateSpaceTest, DISABLED_RunsThatFitOneAtATimeEndWithoutABackoff) {
+TEST(StateSpaceTest, RunsThatFitOneAtATimeEndWithoutABackoff) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     ASSERT_LT(measure_iterating_runs_s(1, /*cache_state_count=*/72, seed), 200);
     ASSERT_LT(measure_iterating_runs_s(2, /*cache_state_count=*/72, seed), 600)
         << "a run has waited for its backoff; seed=" << seed;
+    EXPECT_LT(measure_iterating_runs_s(3, /*cache_state_count=*/60, seed), 600) << "seed=" << seed;
   }
 }
 
