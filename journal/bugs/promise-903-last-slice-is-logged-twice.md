@@ -4,6 +4,6 @@
 
 **Cause.** The last slice is launched twice, and every launch of a slice's own steps prints its output.
 
-**Open.** No fix has been tried.
+**Fix.** A slice after the first prints only its first launch. An error still quotes the launch that has failed.
 
-**Test.** The expected failure is in `tests/known_issues/test_restart_check_costs.py`.
+**Test.** `test_output_of_a_later_slice_is_printed_once`.

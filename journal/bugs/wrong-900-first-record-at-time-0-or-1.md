@@ -4,8 +4,7 @@
 
 **Cause.** The fix of wrong-782 exempted all coordinates up to 1, and so all negative times.
 
-**Fix.** Only 0, 1 and fill values are exempt. `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart` has a negative and a fractional time.
+**Fix.** No value is exempt. A further launch shows whether the coordinate is a time: see [hang-901](hang-901-start-snapshot-with-a-constant-time.md), which has the cost.
+A first fix had exempted only 0, 1 and fill values, and so missed a restart after one year.
 
-**Still open** at the times 0 and 1. Those files equal the start snapshots of a right model that counts from each launch's start, which is far more common. A later restart of the same kind shows the fault.
-
-**Test.** The expected failure is in `tests/known_issues/test_ambiguous_restarts.py`.
+**Test.** `test_wrong_repetition_of_the_only_record_before_a_restart_is_refused`, `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart`.

@@ -1,6 +1,7 @@
 #include "command/command_solver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "command/inspection_process.h"
 #include "common/utf8.h"
@@ -124,6 +125,7 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
       std::bind_front(run_inspection_process, image_.isolation, check_interrupt_));
   const restart::SplitCheckOptions options = make_split_check_options(problem_);
   int64_t max_poll_count = 1;  // Of one slice.
+  bool has_launched = false;
   const restart::LaunchFunction run_launch =
       [&](const restart::LaunchRequest& request) -> Result<LaunchFiles> {
     const StepRange launch_steps{request.start_step, request.end_step - request.start_step};
@@ -150,11 +152,10 @@ Result<LaunchFiles> CommandSolver::run_launches(StepRange steps, const BlobFile&
         Launch::create(image_, problem_, launch_steps, request.previous ? &*state : stored_state,
                        request.overrides);
     RETURN_IF_ERROR(launch);
-    // A slice's log has only its own steps, and that of the first also its split check.
-    const bool has_own_steps =
-        request.start_step == steps.first_step_index && launch_steps.step_count == steps.step_count;
+    // A slice's log has only its first launch, and that of the first slice also its split check.
+    const bool is_repetition = std::exchange(has_launched, true);
     (*launch)->set_quiet(is_probe ||
-                         !(has_own_steps || steps.first_step_index == options.boundary_steps[0]));
+                         (is_repetition && steps.first_step_index != options.boundary_steps[0]));
     return run_checked_launch(**launch, image_, problem_.model().command(), check_interrupt,
                               request, inspector);
   };

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "restart/carried_files.h"
-#include "restart/launch_file.h"
+#include "restart/launch_chain.h"
 
 namespace parareal::restart {
 namespace {
@@ -25,21 +25,21 @@ Result<std::string> compare_stored_slices(const SplitCheckContext& context, size
                                           const std::deque<RepeatedSlice>& slices,
                                           const LaunchFiles& files) {
   const std::vector<int64_t>& steps = context.options.boundary_steps;
+  LaunchChain chain{
+      {steps[slice_index - 1]}, "", slices.size() > 1 ? &slices.front().complete : nullptr};
+  chain.append_launch(steps[slice_index], slices.back().stored);
+  chain.append_launch(steps[slice_index + 1], files);
   const Result<LaunchFiles> whole =
-      context.run_launch(steps[slice_index - 1], steps[slice_index + 1],
-                         slices.size() > 1 ? &slices.front().complete : nullptr);
+      context.run_launch(chain.steps.front(), chain.steps.back(), chain.start);
   RETURN_IF_ERROR(whole);
   std::vector<LaunchFile> state = whole->state;
   std::erase_if(state, [&](const LaunchFile& file) {
     return std::ranges::find(files.state, file.name, &LaunchFile::name) == files.state.end();
   });
-  std::vector<LaunchFile> outputs = slices.back().stored.outputs;
-  outputs.insert(outputs.end(), files.outputs.begin(), files.outputs.end());
   Result<std::string> difference =
       context.compare_files(Request::OPERATION_COMPARE_STATES, files.state, state);
   const bool has_equal_state = difference && difference->empty();
-  if (has_equal_state)
-    difference = context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, outputs, whole->outputs);
+  if (has_equal_state) difference = compare_chain_outputs(context, chain, *whole);
   remove_files(*whole);
   if (!difference || difference->empty()) return difference;
   return fmt::format(

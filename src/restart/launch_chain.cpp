@@ -1,6 +1,7 @@
 #include "restart/launch_chain.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "restart/carried_files.h"
@@ -56,6 +57,35 @@ Result<void> check_repeatability(const SplitCheckContext& context, const LaunchC
   return {};
 }
 
+// Launches that neither start nor end at a restart of `chain`, and so write no record of its time.
+// A model that can run the first needs no other.
+std::vector<LaunchChain> plan_coordinate_probes(const SplitCheckOptions& options,
+                                                const LaunchChain& chain) {
+  const std::vector<int64_t>& steps = chain.steps;
+  const int64_t multiple = options.step_multiple;
+  std::vector<LaunchChain> probes{
+      {{steps.back(), steps.back() + steps[1] - steps[0]}, "", &chain.launches.back()}};
+  if (options.boundary_steps[1] <= steps[0])
+    probes.push_back({{options.boundary_steps[0], options.boundary_steps[1]}, ""});
+  if (steps[0] + multiple < steps[1])
+    probes.push_back({{steps[0], steps[0] + multiple}, "", chain.start});
+  return probes;
+}
+
+// Sets has_constant_coordinate of each of `outputs` whose first value one of `others` repeats.
+void mark_constant_coordinates(std::span<const LaunchFile> others, std::span<LaunchFile> outputs) {
+  std::set<std::pair<std::string, double>> kind_times;
+  for (const LaunchFile& file : others) {
+    const RecordSummary& record = file.content.first_record;
+    if (!record.digest.empty() && !std::isnan(record.time))
+      kind_times.emplace(file.kind, record.time);
+  }
+  for (LaunchFile& file : outputs) {
+    const double time = file.content.first_record.time;
+    file.has_constant_coordinate |= !std::isnan(time) && kind_times.contains({file.kind, time});
+  }
+}
+
 // Returns the refusal of a difference in the values, or an empty string.
 Result<std::string> compare_values(const SplitCheckContext& context, const LaunchChain& split,
                                    const LaunchFiles& whole) {
@@ -79,8 +109,7 @@ Result<std::string> compare_values(const SplitCheckContext& context, const Launc
                             "enable its exact restarts; and list all its restart files in "
                             "model.state");
   }
-  difference =
-      context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, split.outputs, whole.outputs);
+  difference = compare_chain_outputs(context, split, whole);
   if (!difference || difference->empty()) return difference;
   return describe_refusal("outputs", *difference,
                           "to a multiple of the steps in each averaging period, or move a file "
@@ -137,6 +166,44 @@ Result<void> check_repeated_launch(const SplitCheckContext& context, const Launc
         chain.steps[index], chain.steps[index + 1], *difference);
   }
   return {};
+}
+
+Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
+                                          const LaunchChain& split, const LaunchFiles& whole) {
+  const auto compare_outputs = [&](std::span<const LaunchFile> files) {
+    return context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, files, whole.outputs);
+  };
+  Result<std::string> difference = compare_outputs(split.outputs);
+  if (!difference || difference->empty()) return difference;
+  std::vector<LaunchFile> outputs = split.outputs;
+  for (LaunchFile& file : outputs) file.has_constant_coordinate = true;
+  if (Result<std::string> other = compare_outputs(outputs); !other || !other->empty()) return other;
+
+  // The outcome depends on whether a record coordinate is a time.
+  outputs = split.outputs;
+  std::string failure;
+  bool has_launched = false;
+  for (const LaunchChain& probe : plan_coordinate_probes(context.options, split)) {
+    const Result<LaunchFiles> files =
+        context.run_launch(probe.steps[0], probe.steps[1], probe.start, "", {.is_probe = true});
+    context.launched_step_count -= probe.steps[1] - probe.steps[0];  // Which ones run may vary.
+    if (!files && is_model_error(files.error())) {
+      failure = files.error().message;
+      continue;
+    }
+    RETURN_IF_ERROR(files);
+    has_launched = true;
+    mark_constant_coordinates(files->outputs, outputs);
+    remove_files(*files);
+    difference = compare_outputs(outputs);
+    if (!difference || difference->empty() || failure.empty()) return difference;
+  }
+  if (has_launched) return difference;
+  return make_error(
+      ErrorCode::kModelFailure,
+      "after {}, {}. If that record coordinate is no time, add the variable to "
+      "model.launch_dependent_variables. The launch that would show it has failed: {}",
+      split.describe_restarts(), *difference, failure);
 }
 
 Result<std::string> find_difference(const SplitCheckContext& context, const LaunchChain& split,

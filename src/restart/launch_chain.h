@@ -56,6 +56,11 @@ struct LaunchChain {
 Result<void> check_repeated_launch(const SplitCheckContext& context, const LaunchChain& chain,
                                    size_t index, bool tests_stamps = true);
 
+// Returns the difference between the outputs of `split` and `whole`, or an empty string. If that
+// depends on whether a record coordinate is a time, a further launch decides, which is not counted.
+Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
+                                          const LaunchChain& split, const LaunchFiles& whole);
+
 enum class RepeatabilityTest { kIfBytesDiffer, kIfValuesDiffer };
 
 // Returns the refusal of a difference between `split` and `whole`, or an empty string. Fails if

@@ -44,6 +44,8 @@ struct LaunchFile {
   std::string kind{};                   // As assign_output_kinds sets it.
   int64_t start_step = 0;               // Of its launch.
   ContentSummary content{};
+  // A launch of other steps begins a file of its kind with the same value of the record coordinate.
+  bool has_constant_coordinate = false;
 
   // Of a restart file.
   ExpectedValues expected_values{};

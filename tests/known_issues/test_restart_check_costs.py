@@ -30,10 +30,3 @@ def test_plan_predicts_the_work_of_a_sampled_run_with_a_carried_file(
     predicted_ratio = cluster.read_json("plan", job_path)["jobs"][0]["work_ratio"]
     work_ratio = cluster.read_json("wait", cluster.submit(job_path))["work_ratio"]
     assert_promise(work_ratio < 2 * predicted_ratio, (work_ratio, predicted_ratio))
-
-
-@known_issue("promise-903")
-def test_output_of_the_last_slice_is_printed_once(tmp_path: Path) -> None:
-    job_path = write_job(tmp_path, "echo steps $1 to $2; echo $2 > restart.txt", {})
-    output = run_serial(job_path, **UNISOLATED_ENVIRONMENT)
-    assert_promise(output.count("steps 6 to 8") == 1, output)

@@ -78,6 +78,48 @@ def test_sampled_run_with_carried_files_need_not_launch_two_slices(tmp_path: Pat
     run_serial(job_path)
 
 
+@pytest.mark.parametrize("statement", ["", "echo 1 > restart_ice_$2; echo 0 > restart_$(($2 - 3))"])
+def test_sampled_run_with_carried_files_may_have_forcing_for_each_launch(
+    statement: str, tmp_path: Path
+) -> None:
+    script = f"""total=0; [ $1 = 0 ] || read total < restart_$1
+echo $((total + ($1 / 4) * ($2 - $1))) > restart_$2; {statement}"""
+    keys = {"state": ["restart_*"], "check_every_restart": False}
+    job_path = write_job(tmp_path, script, {}, 16, 4, **keys)
+    job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")
+    run_serial(job_path)
+    assert (tmp_path / "result/slice_00003/state/restart_16").read_text() == "24\n"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "",
+        "[ $1 = 0 -o -f restart_12 ] || exit 3",
+        "echo $((total + $2 - $1 - 9)) > restart_$(($2 - 9))",
+    ],
+)
+def test_sampled_run_that_opens_an_old_restart_file_is_refused(
+    statement: str, tmp_path: Path
+) -> None:
+    """From step 108 on, the last match is not the newest file."""
+    script = f"""total=0; for name in restart_*; do [ -f $name ] && read total < $name; done
+{statement}
+echo $((total + $2 - $1)) > restart_$2"""
+    keys = {"state": ["restart_*"], "check_every_restart": False}
+    error = run_serial(write_job(tmp_path, script, {}, 132, 11, **keys), exit_code=2)
+    assert "with a restart at step 108 differ" in error
+
+
+@pytest.mark.parametrize(("last_step", "exit_code"), [(8, 0), (6, 1)])
+def test_output_of_a_later_slice_is_printed_once(
+    last_step: int, exit_code: int, tmp_path: Path
+) -> None:
+    script = f"[ $2 -le {last_step} ] || exit 3; echo steps $1-$2; echo $2 > restart.txt"
+    output = run_serial(write_job(tmp_path, script, {}), exit_code)
+    assert output.count(f"steps {last_step - 2}-{last_step}") == 1
+
+
 def test_outage_during_a_comparison_repeats_no_earlier_slice(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
