@@ -19,7 +19,20 @@ so a path without it counts as of 0.5.0. The MITgcm and ROMS recipes of that rel
 
 **Cost.** A model with a pattern such as `RESTART/*` needs that key once, even if it rewrites all files.
 
-**Still open** with that key, and for a continuation that was submitted before the upgrade. Failing that one at its start was not tried: it would end acknowledged chains of models that need no old file. The file itself cannot be restored: its bytes are in no saved state if thinning has released that slice, and a path has only one slice.
-Only a repetition of the whole chain would give them, which is the same as submitting it again.
+## A continuation that waited at the upgrade
 
-**Test.** `test_slice_that_may_lack_a_dropped_file_needs_a_declaration`, `PredecessorTest.CommandRunThatMayLackRestartFilesNeedsADeclaration`, and the expected failure in `tests/known_issues/test_unchecked_assumptions.py`.
+**Fix.** The same rule applies at its start: it fails with `invalid_continuation`, and names the key. A job that 0.5.0 has stored is known by its lack of `lists_ancestors`, so no stored format changes.
+
+**Cost.** A waiting chain of a model with a pattern such as `RESTART/*` ends there, and must be submitted again with `unverified = true`. It has computed nothing that is lost.
+
+## What stays open
+
+A continuation with that key, which declares that the model needs no such file, and one that 0.5.0 had already started.
+
+- **The file cannot be restored.** Its bytes are in no saved state if thinning has released that slice, and a path has only one slice. Only a repetition of the whole chain gives them, which is the same as submitting it again.
+- **No launch shows that it is missing.** Take a model that writes `restart_2000` in step 2 and adds it in step 8 if it exists, and a right one that never writes it. From step 4 on, their states of 0.5.0 and all their launches are equal in every byte.
+  Only launches from the predecessor's start differ, and the continuation's record has neither that state nor that job. Passing them on needs a new stored field, and the predecessor may be deleted.
+- **A started continuation has no start at which to refuse it,** and 0.5.0 may have reported its wrong slices. Its task cannot tell it from a `new_chain`, so a refusal there would also fail right runs, and `verify --serial` of complete ones. The changelog says how to recognize it.
+
+**Test.** `test_slice_that_may_lack_a_dropped_file_needs_a_declaration`, `PredecessorTest.CommandRunThatMayLackRestartFilesNeedsADeclaration`, `SlowStartTest.UndeclaredContinuationOfAStateThatMayLackRestartFilesFails`,
+and the expected failure in `tests/known_issues/test_unchecked_assumptions.py`.

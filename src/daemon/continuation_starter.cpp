@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/predecessor.h"
+#include "command/launch_plan.h"
 #include "common/input_parts.h"
 #include "daemon/provisional_defaults.h"
 #include "job/given_keys.h"
@@ -134,6 +135,16 @@ void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
     return fail_run(run.run_id(), "invalid_continuation", checked.error().message);
   }
   if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
+  // A later release has refused such a job at its submission, unless it was declared.
+  if (const pb::Problem& earlier = predecessor.job().problem();
+      !run.job().lists_ancestors() &&
+      may_lack_restart_files(earlier, earlier.model().version(),
+                             run.job().problem().first_step_index())) {
+    return fail_for_predecessor(
+        "invalid_continuation",
+        "may lack restart files that a wildcard of model.state matches; if the model reads only "
+        "those of its last launch, submit this job again with unverified = true in continue_from");
+  }
   // The model may have changed since the submission, which compared the two runs' descriptions.
   pb::RunStatus described_run = predecessor;
   if (!predecessor.job().has_state_description() && run.job().has_state_description()) {

@@ -130,6 +130,24 @@ TEST_F(SlowStartTest, StartCountsAsWorkUnlessItHasFailedBefore) {
   EXPECT_FALSE(starter_.is_starting_model());
 }
 
+TEST_F(SlowStartTest, UndeclaredContinuationOfAStateThatMayLackRestartFilesFails) {
+  const auto is_refused = [&](const char* pattern, bool is_submitted_after_upgrade) {
+    pb::ModelSpecification& model = *predecessor_.mutable_job()->mutable_problem()->mutable_model();
+    model.set_version("command");
+    model.mutable_command()->clear_state();
+    model.mutable_command()->add_state()->set_write(pattern);
+    run_.mutable_job()->set_lists_ancestors(is_submitted_after_upgrade);
+    dequeue_request_.reset();
+    poll_until_dequeued();
+    EXPECT_TRUE(dequeue_request_);
+    return dequeue_request_ &&
+           dequeue_request_->failure().message().find("may lack restart") != std::string::npos;
+  };
+  EXPECT_TRUE(is_refused("restart_*", /*is_submitted_after_upgrade=*/false));
+  EXPECT_FALSE(is_refused("restart_*", /*is_submitted_after_upgrade=*/true));
+  EXPECT_FALSE(is_refused("restart_{{end_step}}.*", /*is_submitted_after_upgrade=*/false));
+}
+
 // The queued run has a bundle, and is stored as release 0.5.0 did.
 class BundledStartTest : public SlowStartTest {
  protected:
