@@ -6,7 +6,7 @@
 
 **Cause.** Carried files make the run compare every restart, and one launch of two years has another result.
 
-**Fix.** In a sampled run, a difference is a refusal only if the choice of restart files can be its cause. The later slice is launched without the older files, and with both orders of the others' times.
+**Fix.** In a sampled run, a difference is a refusal only if the choice of restart files can be its cause. The later slice is launched without the older files, which are the carried ones and those with shorter numbers than another of their series, and with both orders of the others' times.
 If it writes the same bytes, the restart counts as not compared, like any other of a sampled run. Release 0.5.0 gave a launch no carried file, so the jobs that it ran rightly need none.
 
 **Rejected.** Not comparing at all with `check_every_restart = false`: a model that opens the last match of `restart_*` would be wrong from `restart_10` on.

@@ -53,7 +53,7 @@ struct RepeatedLaunch {
   Result<bool> differs_without(const StartFileSelection& omitted,
                                const LaunchFiles& reference) const {
     const Result<LaunchFiles> others = run_without(omitted);
-    if (!others && is_model_error(others.error())) return true;
+    if (!others && is_probe_failure(others.error())) return true;
     RETURN_IF_ERROR(others);
     const Result<bool> is_equal = has_equal_written_files(context, reference, *others);
     remove_files(*others);
@@ -64,7 +64,7 @@ struct RepeatedLaunch {
   // Whether the launch succeeds without the carried files, and then depends on the written ones.
   Result<bool> uses_written_files(const StartFileSelection& selection) const {
     const Result<LaunchFiles> others = run_without({.carried_keys = selection.carried_keys});
-    if (!others && is_model_error(others.error())) return false;
+    if (!others && is_probe_failure(others.error())) return false;
     RETURN_IF_ERROR(others);
     Result<bool> is_equal = has_equal_written_files(context, files, *others);
     RETURN_IF_ERROR(is_equal);
@@ -131,7 +131,7 @@ Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_
   if (!*is_dependent) return std::string();
   for (const uint64_t written_key : written_keys) {
     const Result<LaunchFiles> others = launch.run_without({.written_keys = {written_key}});
-    if (!others && !is_model_error(others.error())) return others.error();
+    if (!others && !is_probe_failure(others.error())) return others.error();
     std::set<std::set<uint64_t>> candidates;
     if (others) {
       const Result<bool> is_ignored = has_equal_written_files(context, files, *others);

@@ -5,8 +5,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/result.h"
@@ -31,7 +33,8 @@ struct SplitCheckOptions {
 };
 
 struct SplitCheckContext {
-  // Calls `launch` with a new directory under `scratch_directory`.
+  // Calls `launch` with a new directory under `scratch_directory`. A probe that fails is repeated,
+  // and counts once, so that a passing fault changes neither a check's verdict nor its work.
   Result<LaunchFiles> run_launch(int64_t start_step, int64_t end_step, const LaunchFiles* previous,
                                  const std::string& time_zone = "",
                                  const StateOverrides& overrides = {}) const;
@@ -54,10 +57,17 @@ struct SplitCheckContext {
   mutable int launch_count = 0;
   mutable int64_t launched_step_count = 0;
   mutable int64_t added_step_count = 0;  // Of those, in checks that release 0.5.0 did not have.
+  // The steps of the first launch, which has succeeded from a stored state.
+  mutable std::optional<std::pair<int64_t, int64_t>> control_steps{};
 };
 
 // Whether a launch has failed because of the model or its templates, and not of this host.
 bool is_model_error(const Error& error);
+
+// The model cannot run a probe: it has failed each time, while other steps have succeeded. No other
+// error is evidence about the model.
+Error make_probe_failure(const Error& cause);
+bool is_probe_failure(const Error& error);
 
 void remove_files(std::span<const LaunchFile> files);
 void remove_files(const LaunchFiles& files);

@@ -29,8 +29,8 @@ Result<std::string> compare_stored_slices(const SplitCheckContext& context, size
       {steps[slice_index - 1]}, "", slices.size() > 1 ? &slices.front().complete : nullptr};
   chain.append_launch(steps[slice_index], slices.back().stored);
   chain.append_launch(steps[slice_index + 1], files);
-  const Result<LaunchFiles> whole =
-      context.run_launch(chain.steps.front(), chain.steps.back(), chain.start);
+  const Result<LaunchFiles> whole = context.run_launch(chain.steps.front(), chain.steps.back(),
+                                                       chain.start, "", {.is_probe = true});
   RETURN_IF_ERROR(whole);
   std::vector<LaunchFile> state = whole->state;
   std::erase_if(state, [&](const LaunchFile& file) {
@@ -59,7 +59,7 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
   const Result<LaunchFiles> complete =
       context.run_launch(start_step, end_step, previous ? &previous->complete : nullptr, "",
                          {.carries_files = true, .is_probe = true});
-  if (!complete && !is_model_error(complete.error())) return complete.error();
+  if (!complete && !is_probe_failure(complete.error())) return complete.error();
   const bool has_same_start = previous == nullptr || !has_carried_files(previous->complete.state);
   if (complete && has_same_start) {
     RepeatedSlice slice{*complete, *complete};
@@ -77,7 +77,7 @@ Result<RepeatedSlice> repeat_slice(const SplitCheckContext& context, size_t slic
   Result<std::string> refusal =
       has_same_start ? std::string() : compare_stored_slices(context, slice_index, slices, *stored);
   // The model cannot launch two slices. It may still show that the carried files are the mistake.
-  if (!refusal && is_model_error(refusal.error())) {
+  if (!refusal && is_probe_failure(refusal.error())) {
     const Result<std::string> name = complete ? find_displaced_file(context, start_step, end_step,
                                                                     &previous->complete, *complete)
                                               : std::string();

@@ -43,7 +43,7 @@ Result<std::string> test_time_orders(const SplitCheckContext& context, const Lau
     const Result<LaunchFiles> others =
         context.run_launch(slice.steps[0], slice.steps[1], nullptr, "",
                            {.is_probe = true, .time_direction = direction});
-    if (!others && is_model_error(others.error())) continue;
+    if (!others && is_probe_failure(others.error())) continue;
     RETURN_IF_ERROR(others);
     const Result<bool> is_equal = has_equal_result(context, files, *others);
     remove_files(*others);
@@ -90,7 +90,8 @@ Result<LaunchChain> find_similar_restart(const SplitCheckContext& context, const
     if (index > 0) remove_files(pair.launches[0].outputs);
     if (index > 1) remove_files(earlier.launches[index - 1].state);
   }
-  return make_error(ErrorCode::kModelFailure, "no launch has written a file like {}", name);
+  return make_probe_failure(
+      make_error(ErrorCode::kModelFailure, "none has written a file like {}", name));
 }
 
 // The first slice may read an older file than `name` on purpose or by mistake. A later restart
@@ -103,7 +104,7 @@ Result<bool> is_mistaken(const SplitCheckContext& context, const LaunchChain& sl
   const Result<LaunchChain> pair =
       find_similar_restart(context, slice, name, is_displaced ? kMaxLaunchCount : 1, earlier);
   const Result<std::string> refusal = pair ? compare_with_one_launch(context, *pair) : pair.error();
-  if (!refusal && is_model_error(refusal.error())) {
+  if (!refusal && is_probe_failure(refusal.error())) {
     if (is_displaced) return true;
     const Result<bool> is_used =
         uses_preceding_launch(context, slice.steps[0], slice.steps[1], slice.launches.front());

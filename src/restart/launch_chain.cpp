@@ -187,7 +187,7 @@ Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
     const Result<LaunchFiles> files =
         context.run_launch(probe.steps[0], probe.steps[1], probe.start, "", {.is_probe = true});
     context.launched_step_count -= probe.steps[1] - probe.steps[0];  // Which ones run may vary.
-    if (!files && is_model_error(files.error())) {
+    if (!files && is_probe_failure(files.error())) {
       failure = files.error().message;
       continue;
     }

@@ -13,21 +13,17 @@
 namespace parareal::restart {
 namespace {
 
-constexpr int kMaxAttemptCount = 3;
-
 // `slices` are two launches that differ from one launch as `refusal` says. A job that samples its
 // restarts may have inputs for each launch, so it is refused only if its choice of restart files
 // can be the cause.
 Result<void> refuse_inexact_restart(const SplitCheckContext& context, const LaunchChain& slices,
                                     const OutputKinds& kinds, const std::string& refusal) {
   const bool is_sampled = !context.options.compares_every_restart;
-  for (int attempt_index = 0; is_sampled && attempt_index < kMaxAttemptCount; ++attempt_index) {
+  if (is_sampled) {
     const Result<bool> is_ignored = ignores_older_files(context, slices.steps[1], slices.steps[2],
                                                         slices.launches[0], slices.launches[1]);
-    if (!is_ignored && is_model_error(is_ignored.error())) continue;
-    RETURN_IF_ERROR(is_ignored);
-    if (*is_ignored) return {};
-    break;
+    if (!is_ignored && !is_probe_failure(is_ignored.error())) return is_ignored.error();
+    if (is_ignored && *is_ignored) return {};
   }
   RETURN_IF_ERROR(check_output_kinds(slices.outputs, kinds));
   return make_error(ErrorCode::kInvalidArgument,
@@ -44,6 +40,7 @@ Result<void> refuse_inexact_restart(const SplitCheckContext& context, const Laun
 Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice_index,
                                   const LaunchFiles& files, const OutputKinds& kinds, bool is_exact,
                                   RestartEvidence& evidence) {
+  constexpr int kMaxAttemptCount = 3;
   const auto steps = std::span(context.options.boundary_steps).subspan(slice_index);
   evidence.next_restart.Clear();
   evidence.has_carried_files |= has_carried_files(files.state);
@@ -63,6 +60,7 @@ Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice
     const Result<void> outcome = slices.extend(context, steps[2]);
     const Result<std::string> refusal =
         outcome ? compare_with_one_launch(context, slices) : outcome.error();
+    if (!refusal && is_probe_failure(refusal.error())) break;
     if (!refusal && is_model_error(refusal.error())) continue;
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty())
@@ -256,7 +254,7 @@ class SplitChecker {
     LaunchChain parts{.steps = {boundaries_[0]}, .time_zone = "", .is_probe = true};
     for (const int64_t end_step : steps) {
       const Result<void> outcome = parts.extend(context_, end_step);
-      if (!outcome && is_model_error(outcome.error())) return RestartOutcome::kUnknown;
+      if (!outcome && is_probe_failure(outcome.error())) return RestartOutcome::kUnknown;
       RETURN_IF_ERROR(outcome);
     }
     const Result<std::string> refusal = find_difference(context_, parts, whole);
@@ -284,7 +282,7 @@ class SplitChecker {
     const int64_t later_step = start_step + 3 * multiple;
     const Result<LaunchFiles> longer =
         context_.run_launch(start_step, later_step, nullptr, "", {.is_probe = true});
-    if (!longer && !is_model_error(longer.error())) return longer.error();
+    if (!longer && !is_probe_failure(longer.error())) return longer.error();
     Result<RestartOutcome> outcome =
         longer ? probe_spacing(multiple, later_step, *longer) : RestartOutcome::kUnknown;
     RETURN_IF_ERROR(outcome);

@@ -18,6 +18,7 @@ class SplitCheckTest : public testing::Test {
  protected:
   Result<LaunchFiles> run_model(const LaunchRequest& request) {
     launched_steps_.emplace_back(request.start_step, request.end_step);
+    if (fails_launch_(request)) return make_error(ErrorCode::kModelFailure, "a rank was killed");
     double value = request.previous ? std::stod(read_content(request.previous->state[0])) : 0;
     if (request.start_step % restart_period_ != 0) value += 2e-4;
     SeriesContent means{.step_count = static_cast<int>(request.end_step - request.start_step),
@@ -49,9 +50,10 @@ class SplitCheckTest : public testing::Test {
     const TemporaryDirectory directory;
     options_.boundary_steps = boundary_steps;
     launched_steps_.clear();
-    const Result<SplitCheckResult> result =
-        check_split({options_, directory.get_path(),
-                     std::bind_front(&SplitCheckTest::run_model, this), inspector_});
+    const LaunchFunction launch = std::bind_front(&SplitCheckTest::run_model, this);
+    const SplitCheckContext context{options_, directory.get_path(), launch, inspector_};
+    const Result<SplitCheckResult> result = check_split(context);
+    counted_step_count_ = context.launched_step_count;
     if (result) {
       EXPECT_EQ(std::stod(read_content(result->first_slice.state[0])),
                 boundary_steps[1] - boundary_steps[0]);
@@ -71,7 +73,33 @@ class SplitCheckTest : public testing::Test {
   const char* time_name_ = "time";
   const char* stamp_name_ = "history";
   std::vector<std::pair<int64_t, int64_t>> launched_steps_;
+  int64_t counted_step_count_ = 0;
+  std::function<bool(const LaunchRequest&)> fails_launch_ = [](const auto&) { return false; };
 };
+
+TEST_F(SplitCheckTest, PassingFailureChangesNeitherTheVerdictNorTheWork) {
+  options_.step_multiple = 45;
+  options_.calendar = {Date{2001}, Calendar(Calendar::k360Day), kSecondsPerDay};
+  for (const int period : {30, 15}) {
+    averaging_period_ = period;
+    fails_launch_ = [](const LaunchRequest&) { return false; };
+    const std::string expected_refusal = check_boundaries({45, 90});
+    EXPECT_EQ(expected_refusal.empty(), period == 15) << expected_refusal;
+    const int64_t expected_step_count = counted_step_count_;
+    const size_t launch_count = launched_steps_.size();
+    for (size_t first_count = 1; first_count <= launch_count; ++first_count) {
+      for (const size_t failure_count : {1, 2, 3, 9}) {
+        fails_launch_ = [&](const LaunchRequest&) {
+          return launched_steps_.size() - first_count < failure_count;
+        };
+        const std::string refusal = check_boundaries({45, 90});
+        if (refusal == "a rank was killed") continue;  // The task is repeated.
+        EXPECT_EQ(refusal, expected_refusal) << first_count << ", " << failure_count;
+        EXPECT_EQ(counted_step_count_, expected_step_count) << first_count << ", " << failure_count;
+      }
+    }
+  }
+}
 
 TEST_F(SplitCheckTest, AcceptsAlignedBoundariesAfterTwoSlices) {
   restart_period_ = 2;

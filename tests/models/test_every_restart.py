@@ -96,7 +96,7 @@ echo $((total + ($1 / 4) * ($2 - $1))) > restart_$2; {statement}"""
     [
         "",
         "[ $1 = 0 -o -f restart_12 ] || exit 3",
-        "echo $((total + $2 - $1 - 9)) > restart_$(($2 - 9))",
+        "[ $2 = 12 ] || echo $((total + $2 - $1 - 9)) > restart_$(($2 - 9))",
     ],
 )
 def test_sampled_run_that_opens_an_old_restart_file_is_refused(
@@ -107,7 +107,8 @@ def test_sampled_run_that_opens_an_old_restart_file_is_refused(
 {statement}
 echo $((total + $2 - $1)) > restart_$2"""
     keys = {"state": ["restart_*"], "check_every_restart": False}
-    error = run_serial(write_job(tmp_path, script, {}, 132, 11, **keys), exit_code=2)
+    job_path = write_job(tmp_path, script, {}, 132, 11, **keys)
+    error = run_serial(job_path, exit_code=2, **UNISOLATED_ENVIRONMENT)
     assert "with a restart at step 108 differ" in error
 
 
