@@ -23,7 +23,7 @@ constexpr int kAttemptPeriod = 3;
 constexpr int kInactivityTimeout = 20;
 constexpr int kCopyExpiryTimeout = 20;  // Twice kUnusedBlobLifetime.
 constexpr int kPollsPerInterval = 4;
-constexpr int64_t kMaxPartialMeanBytes = int64_t{256} << 20;
+constexpr int64_t kMaxPartialMeanBytes = int64_t{32} << 20;
 constexpr int kMaxDataSetCount = 2;
 constexpr std::chrono::seconds kStopTimeout{2};
 

@@ -9,7 +9,7 @@ namespace parareal {
 namespace {
 
 // Blobs are read in parallel up to one of these limits.
-constexpr int64_t kMaxBatchSizeBytes = int64_t{48} << 20;
+constexpr int64_t kMaxBatchSizeBytes = int64_t{8} << 20;
 constexpr size_t kMaxBatchBlobCount = 8;
 
 }  // namespace

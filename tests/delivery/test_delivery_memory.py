@@ -1,4 +1,4 @@
-"""The daemon's memory stays under 256 MiB while it delivers states."""
+"""The daemon's memory stays under 256 MiB while it delivers states or means."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -11,19 +11,30 @@ JOB = {"steps": 6, "slices": 6, "tolerance": 0, "model": {"grid": [200, 200, 50]
 STORE_NAMES = ("archive", "scratch")
 
 
-def test_delivery_of_states_stays_within_the_memory_limit(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster = start_cluster(3)
+def measure_delivery_peak_bytes(cluster: Cluster, directory: Path, jobs: list[dict]) -> int:
     cluster.stop_nodes()
-    directory = tmp_path / "store"
     cluster.configure_node(0, stores={name: {"directory": str(directory)} for name in STORE_NAMES})
     cluster.start_nodes()
-    jobs = [JOB | {"deliver_to": STORE_NAMES[index % 2]} for index in range(6)]
     run_ids = [cluster.submit_by_http(job, node_index=1) for job in jobs]
     cluster.run("wait", *run_ids)
     # The stores' outage ends, so the deliveries are concurrent.
     directory.mkdir()
     cluster.run("wait", "--delivered", *run_ids)
-    peak_bytes = read_memory_bytes(cluster.nodes[0]["pid"], "VmHWM")
-    assert peak_bytes < 256 * MIB
+    return read_memory_bytes(cluster.nodes[0]["pid"], "VmHWM")
+
+
+def test_delivery_of_states_stays_within_the_memory_limit(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    jobs = [JOB | {"deliver_to": STORE_NAMES[index % 2]} for index in range(6)]
+    assert measure_delivery_peak_bytes(start_cluster(3), tmp_path / "store", jobs) < 256 * MIB
+
+
+def test_delivery_of_means_holds_the_diagnostics_of_one_slice(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """Beside 32 MiB for the idle node: the mask, weights, diagnostics, sum and chunk of 16 MB."""
+    output = {"means": "4 steps", "sampling": "1 step"}
+    job = JOB | {"steps": 4, "slices": 4, "output": output, "deliver_to": STORE_NAMES[0]}
+    peak_bytes = measure_delivery_peak_bytes(start_cluster(3), tmp_path / "store", [job])
+    assert peak_bytes < 32 * MIB + 5 * 16e6
