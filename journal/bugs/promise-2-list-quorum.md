@@ -95,3 +95,13 @@ they accepted before it.
 A later independent test, run by a model, found that such an entry also blocked the drain of any live node. A drain now ignores it if the node is none of
 its holders and has answered that it has no blob of an unpublished run (`RecordQuorumTest.AbandonedCreationBlocksNoDrainOfALaterNode`). The entry itself
 stays until the holders return or are removed. Deciding it in the background would start a run whose submission has failed, or needs a new outcome for it.
+
+## What a fix needs
+
+Each open form needs another quorum for the creation of runs. None was built.
+
+| Form | Change | Price |
+|---|---|---|
+| Silent or restarted nodes could have created a run | An acknowledgement also waits until a majority of all storage nodes has stored the run's ID. A list then needs any such majority that has caught up. | Submissions fail without that majority. Stored runs must reach it before a list may rely on it. |
+| A drained node is stopped | It leaves the voters by a change of the roster, after it has handed over its records. | The change may not settle while another node is down. |
+| Above 17 nodes | The first change, and a list that fails without that majority. | Each submission writes to over half of the nodes. |

@@ -28,3 +28,11 @@ and with `--request-id` it could delete a run that a concurrent repetition has j
 **A later form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,
 but its last job got a second run. With `--request-id`, the client now looks up each job's ID, and first submits those that have or had a run.
 The lookups end with the first that the cluster cannot answer, because they may need more nodes than a submission.
+
+## What a fix of the rest needs
+
+| Form | Needs |
+|---|---|
+| A concurrent submission takes the capacity | One record for the batch, which reserves its runs and space and is decided before any run starts. That is a new stored format. Each node now admits from its own view. |
+| A lookup fails, and the request ID belongs to other jobs | The same record, with a digest of all jobs, so that one comparison refuses a changed batch. Refusing after any failed lookup would stop batches whose submissions succeed. |
+| `run` omits the jobs after a refused one | Either of those, or that it goes on after a refusal, which `docs/cli.md` now excludes. |

@@ -61,3 +61,9 @@ Test: `test_continuation_without_a_digest_is_repeatable_after_its_predecessors_e
 **Rejected.** b46b26b let a smaller bound match without the predecessor. A test of that fix, run by a model, showed that it also matched with the predecessor.
 
 **Test.** `tests/runs/test_request_ids.py`.
+
+## What a fix of the deleted predecessor needs
+
+The run must get the `overrides_digest` that its release did not store, or the predecessor's job must outlast its deletion. The digest is of the job file, which no node has.
+The job could be copied into each continuation that lacks a digest, before its predecessor's tombstone is decided. That adds a field to stored records, and a condition to deletion and expiry.
+The client would then build the job from that copy, as it does for a failed predecessor. It cannot help where an earlier release has deleted the predecessor.

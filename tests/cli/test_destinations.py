@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 import xarray
 from support.command_models import COUNTER_SCRIPT, read_files, write_command_job, write_counter_job
+from support.damaged_netcdf import damage_global_heap
 from support.harness import Client, Cluster
 from support.isolation import UNISOLATED_ENVIRONMENT
 from support.scenarios import TINY_JOB
@@ -174,3 +175,36 @@ def test_repeated_ensemble_has_the_settings_of_its_earlier_members(
     cluster.run("wait", "--ensemble", name)
     cluster.run("fetch", "--ensemble", name, "--output", path)
     assert xarray.load_dataset(path)["slices"].values.tolist() == [4, 4, 2]
+
+
+def test_run_refuses_one_directory_for_both_forms_of_a_command_model_before_it_submits(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    job_path = write_counter_job(tmp_path / "job.toml")
+    options = ("--output", tmp_path / "out", "--raw", tmp_path / "out")
+    process = cluster.run("run", job_path, *options, exit_code=2)
+    assert "is given twice" in process.stderr
+    assert "submitted" not in process.stderr
+
+
+def test_damaged_restart_file_is_refused_without_parsing(
+    client: Client, make_job: JobFactory, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    client.run("serial", make_job(**TINY_JOB), "--restart", path)
+    damage_global_heap(path)
+    job_path = make_job(**TINY_JOB, continue_from={"path": str(path)})
+    process = client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=2)
+    assert "do not match its checksum" in process.stderr
+
+
+def test_damaged_result_is_replaced_only_under_a_given_name(
+    client: Client, make_job: JobFactory, tmp_path: Path
+) -> None:
+    job_path, path = make_job(**TINY_JOB, name="basin"), tmp_path / "basin.nc"
+    client.run("serial", job_path, "--output", path)
+    damage_global_heap(path)
+    process = client.run("run", job_path, "--in-process", "--output", tmp_path, exit_code=2)
+    assert "was modified" in process.stderr
+    client.run("serial", job_path, "--output", path)
+    assert xarray.load_dataset(path).result_status == "complete"

@@ -17,7 +17,9 @@ fs::path normalize_path(const std::string& path) {
   return (fs::weakly_canonical(fs::absolute(path)) / "").parent_path();
 }
 
-Result<void> check_options(const OutputOptions& options) {
+}  // namespace
+
+Result<void> CommandOutput::check_options(const OutputOptions& options) {
   const fs::path extension = fs::path(options.netcdf_path).extension();
   if (extension == ".nc" || extension == ".zarr" || !options.netcdf_selection.is_default()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -34,8 +36,6 @@ Result<void> check_options(const OutputOptions& options) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<std::unique_ptr<CommandOutput>> CommandOutput::create(const OutputOptions& options,
                                                              std::vector<CommandSlice> slices) {

@@ -29,6 +29,8 @@ struct SelectedSlice {
 // Nothing appears at the destinations before `finish`.
 class CommandOutput {
  public:
+  // The part of `create` that needs no slices.
+  static Result<void> check_options(const OutputOptions& options);
   // `slices` are in time order, and their jobs outlive the result.
   static Result<std::unique_ptr<CommandOutput>> create(const OutputOptions& options,
                                                        std::vector<CommandSlice> slices);

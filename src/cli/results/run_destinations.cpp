@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cli/results/command_output.h"
 #include "cli/results/slice_directories.h"
 #include "common/file.h"
 #include "result/command_result.h"
@@ -40,6 +41,7 @@ std::vector<std::string> make_file_stems(std::span<const LoadedJob> jobs) {
 
 Result<void> check_destinations(const OutputOptions& options, const pb::Problem& problem) {
   const bool is_command = has_command_model(problem);
+  if (is_command) RETURN_IF_ERROR(CommandOutput::check_options(options));
   if (!is_command && !options.netcdf_path.empty()) {
     for (const fs::path& path : options.list_netcdf_paths(problem)) {
       RETURN_IF_ERROR(options.inputs.check_replaceable(path));

@@ -67,16 +67,23 @@ void write_result_status(ArrayFile& file, const std::string& title, bool is_part
 }
 
 Result<void> check_named_path(const std::filesystem::path& path) {
-  if (netcdf::read_file_origin(path) != netcdf::FileOrigin::kOtherProgram) return {};
+  if (netcdf::has_checksum(path) ||
+      netcdf::read_file_origin(path) != netcdf::FileOrigin::kOtherProgram) {
+    return {};
+  }
   return refuse_other_file(path);
 }
 
 Result<void> check_derived_path(const std::filesystem::path& path) {
   if (!has_file_content(path)) return {};
-  const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
-  if (origin == netcdf::FileOrigin::kEarlierResult) return {};
-  if (origin != netcdf::FileOrigin::kResult) return refuse_other_file(path);
-  if (netcdf::has_valid_checksum(path)) return {};
+  const bool is_unmodified = netcdf::has_valid_checksum(path);
+  // A damaged file is not parsed.
+  if (is_unmodified || !netcdf::has_checksum(path)) {
+    const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
+    if (origin == netcdf::FileOrigin::kEarlierResult) return {};
+    if (origin != netcdf::FileOrigin::kResult) return refuse_other_file(path);
+    if (is_unmodified) return {};
+  }
   return make_error(ErrorCode::kConflict,
                     "the output {} was modified after parareal had written it, or is from a "
                     "development build without checksums; move it, or choose another path",
@@ -85,10 +92,10 @@ Result<void> check_derived_path(const std::filesystem::path& path) {
 
 Result<void> back_up_unverified_file(const std::filesystem::path& path) {
   if (!has_file_content(path)) return {};
-  const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
-  if ((origin == netcdf::FileOrigin::kResult || origin == netcdf::FileOrigin::kEarlierResult) &&
-      netcdf::has_valid_checksum(path)) {
-    return {};
+  if (netcdf::has_valid_checksum(path)) {
+    const netcdf::FileOrigin origin = netcdf::read_file_origin(path);
+    if (origin == netcdf::FileOrigin::kResult || origin == netcdf::FileOrigin::kEarlierResult)
+      return {};
   }
   // The new file replaces the target of a symbolic link.
   const std::string target = std::filesystem::weakly_canonical(path);

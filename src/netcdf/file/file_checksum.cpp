@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,26 @@ Result<std::string> compute_trailer(int descriptor, off_t size_bytes,
   return std::string(kTrailerLabel) + builder.finish();
 }
 
+struct Trailer {
+  FileDescriptor file;
+  off_t offset_bytes;
+  std::string content;
+};
+
+std::optional<Trailer> read_trailer(const std::filesystem::path& path) {
+  // Opening a FIFO would block.
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) return std::nullopt;
+  Result<FileDescriptor> file = open_file(path, O_RDONLY);
+  if (!file) return std::nullopt;
+  const off_t offset_bytes = lseek(file->get(), -kTrailerSizeBytes, SEEK_END);
+  std::string content(kTrailerSizeBytes, '\0');
+  if (offset_bytes < 0 || !read_exactly(file->get(), std::as_writable_bytes(std::span(content))) ||
+      !content.starts_with(kTrailerLabel)) {
+    return std::nullopt;
+  }
+  return Trailer{*std::move(file), offset_bytes, std::move(content)};
+}
+
 }  // namespace
 
 Result<void> append_checksum(int descriptor, const std::filesystem::path& path) {
@@ -45,17 +66,14 @@ Result<void> append_checksum(int descriptor, const std::filesystem::path& path) 
   return make_errno_error("write", path);
 }
 
+bool has_checksum(const std::filesystem::path& path) { return read_trailer(path).has_value(); }
+
 bool has_valid_checksum(const std::filesystem::path& path) {
-  const Result<FileDescriptor> file = open_file(path, O_RDONLY);
-  if (!file) return false;
-  const off_t size_bytes = lseek(file->get(), -kTrailerSizeBytes, SEEK_END);
-  std::string trailer(kTrailerSizeBytes, '\0');
-  if (size_bytes < 0 || !read_exactly(file->get(), std::as_writable_bytes(std::span(trailer))) ||
-      !trailer.starts_with(kTrailerLabel)) {
-    return false;
-  }
-  const Result<std::string> expected_trailer = compute_trailer(file->get(), size_bytes, path);
-  return expected_trailer && *expected_trailer == trailer;
+  const std::optional<Trailer> trailer = read_trailer(path);
+  if (!trailer) return false;
+  const Result<std::string> expected_content =
+      compute_trailer(trailer->file.get(), trailer->offset_bytes, path);
+  return expected_content && *expected_content == trailer->content;
 }
 
 }  // namespace parareal::netcdf

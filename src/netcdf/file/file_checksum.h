@@ -12,6 +12,10 @@ namespace parareal::netcdf {
 // error messages.
 Result<void> append_checksum(int descriptor, const std::filesystem::path& path);
 
+// HDF5 removes the checksum when it opens a file for writing, so one that is present but invalid
+// shows damage, on which that library may crash or loop.
+bool has_checksum(const std::filesystem::path& path);
+
 // False also if the file has no checksum or cannot be read.
 bool has_valid_checksum(const std::filesystem::path& path);
 

@@ -6,6 +6,7 @@
 #include "common/limits.h"
 #include "common/version.h"
 #include "netcdf/file/dataset.h"
+#include "netcdf/file/file_checksum.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -79,6 +80,11 @@ Result<void> write_restart(const Restart& restart, OutputFile& file) {
 }
 
 Result<Restart> read_restart(const std::filesystem::path& path) {
+  if (has_checksum(path) && !has_valid_checksum(path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the restart file was edited or damaged: its bytes do not match its "
+                      "checksum; expected the file as --restart wrote it");
+  }
   const Result<std::unique_ptr<Dataset>> dataset = Dataset::open(path);
   RETURN_IF_ERROR(dataset);
   const Result<Variable> state = (*dataset)->get_variable("state");
