@@ -22,7 +22,7 @@ An island of zeros in water of 4 °C, or in a flux, is now found by the step at 
 
 Zeros of a flux at the grid's edge, or in one row, may be the night, and need a step of 70 W/m² per degree of the file's cells, twice that of a sunrise.
 
-Under four cells of a flux need that step with one sign on all sides, and must be 0 in a steady input or in several records. The flux over an island passes through 0 at dawn, so one record of a series is no evidence.
+A single zero of a flux needs that step with one sign on all sides, and must be 0 in every record. The flux over an island passes through 0 at dawn, so one record of a series is no evidence.
 
 **No fix for these,** because ordinary files have the same bytes:
 
@@ -33,6 +33,7 @@ Under four cells of a flux need that step with one sign on all sides, and must b
 | In a flux with missing values | A model's flux under sea ice, whose land is missing |
 | In currents | Still water. A current of 0 also means the same as a missing one, except in the mean of a coastal cell. |
 
-**Not attempted.** The test of under four cells sees one batch of records on the job's grid. So it misses a series with one record per file, and a zero that a mean or an interpolation has mixed with other values.
+**A failed attempt.** The test of a single zero was also applied within the means of a coarser grid. Those do not show the values beside the zero, so it refused the valid fluxes of
+`test_truncated_zero_pattern_does_not_stand_for_all_land` and `test_separate_flux_needs_a_key_only_for_zeros_on_the_jobs_land`. Such zeros stay in the means unless they lie on the job's land.
 
-**Test.** `test_island_of_zeros_in_a_flux_needs_a_key`, `test_single_zero_of_a_flux_needs_a_key_unless_the_flux_passes_through_it` and those of input-11.
+**Test.** `test_island_of_zeros_in_a_flux_needs_a_key`, `test_single_zero_of_a_flux_needs_a_key_unless_the_flux_passes_through_it`, `test_single_zero_of_a_flux_is_compared_across_files_and_grids` and those of input-11.

@@ -348,3 +348,24 @@ def test_single_zero_of_a_flux_needs_a_key_unless_the_flux_passes_through_it(
         select_choices(solver.read_refusal(inputs, dt_s=410), missing_value=[0])
     else:
         assert solver.compute_surface(inputs, dt_s=410)[10, 10] == pytest.approx(10, abs=1e-7)
+
+
+@pytest.mark.parametrize("file_spacing_degrees", [1, 2])
+@pytest.mark.parametrize("last_island_flux", [0, 30])
+def test_single_zero_of_a_flux_is_compared_across_files_and_grids(
+    solver: CommandSolver, file_spacing_degrees: float, last_island_flux: float
+) -> None:
+    file_axis, axis = np.arange(0.1, 42, file_spacing_degrees), np.arange(1.5, 40)
+    for hour, island_flux in enumerate([0, 0, last_island_flux]):
+        dataset = make_dataset(np.full((1, 1, 1, 1), -200), lat=file_axis, lon=file_axis)
+        dataset.thetao[0, 0, 10, 10] = island_flux
+        dataset["time"] = ("time", [hour], {"units": "hours since 2019-1-1"})
+        solver.write_input(dataset, f"flux_{hour}.nc")
+    flux = make_input(path="flux_*.nc", units="W/m2", positive="down", convention="instants")
+    inputs = write_basin(solver, lat=axis, lon=axis) | {"surface_heat_flux": flux}
+    if last_island_flux == 0:
+        select_choices(solver.read_refusal(inputs, dt_s=410), missing_value=[0])
+        flux["missing_value"] = [0]
+        assert solver.compute_surface(inputs, dt_s=410) == pytest.approx(10 - 200e-5, abs=1e-7)
+    else:
+        assert solver.compute_surface(inputs, dt_s=410).max() > 10 - 199e-5

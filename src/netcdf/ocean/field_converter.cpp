@@ -92,6 +92,11 @@ class FieldConverter {
     zero_pattern_ = *std::move(zero_pattern);
     RETURN_IF_ERROR(zeros.check_neighbours(locator));
     RETURN_IF_ERROR(check_fill_patches(*unmasked, water));
+    // The mean of a cell with several of the file's points does not show the values beside a zero.
+    const bool has_means =
+        measure_spacing_ratio(kLongitude) * measure_spacing_ratio(kLatitude) < 0.5;
+    if (field_.type.quantity == Quantity::kHeatFlux && !has_means)
+      series_land_ = locator.locate_islands(compute_large_flux_step(grid_, measure_file_cell()));
     return unmasked;
   }
 
@@ -112,20 +117,25 @@ class FieldConverter {
     return request_missing_value("most values on the job's land", *constant);
   }
 
-  size_t count_cells_per_file_cell(AxisKind kind) const {
+  // The spacing of the file over that of the grid.
+  double measure_spacing_ratio(AxisKind kind) const {
     const Result<Axis> axis = field_.source.read_axis(kind);
     if (!axis || grid_[kind].size() < 2) return 1;
-    const double ratio =
-        compute_median_spacing(axis->coordinates) / compute_median_spacing(grid_[kind]);
-    return static_cast<size_t>(std::clamp(std::ceil(ratio - 0.01), 1.0, 1e6));
+    return compute_median_spacing(axis->coordinates) / compute_median_spacing(grid_[kind]);
+  }
+
+  size_t count_cells_per_file_cell(AxisKind kind) const {
+    return static_cast<size_t>(std::clamp(std::ceil(measure_spacing_ratio(kind) - 0.01), 1.0, 1e6));
+  }
+
+  FileCellSize measure_file_cell() const {
+    return {count_cells_per_file_cell(kLongitude), count_cells_per_file_cell(kLatitude)};
   }
 
   InputResult<void> check_fill_patches(const RegriddedField& records,
                                        const WaterMask& water) const {
-    const std::optional<FillPatch> patch = find_fill_patch(
-        field_.type, grid_, water, records.values,
-        {count_cells_per_file_cell(kLongitude), count_cells_per_file_cell(kLatitude)},
-        /*is_steady=*/records_.front().date.empty());
+    const std::optional<FillPatch> patch =
+        find_fill_patch(field_.type, grid_, water, records.values, measure_file_cell());
     if (!patch) return {};
     return request_missing_value(
         fmt::format("unlike the values around them, those of {} cells from {}", patch->cell_count,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "netcdf/file/value_mask.h"
 #include "netcdf/ocean/missing_values.h"
 
 namespace parareal::netcdf {
@@ -90,6 +91,16 @@ InputResult<ValueSummary> FieldReader::finish() const {
                       "{} has only missing values in the region; select other records with "
                       "`path` or time_index",
                       format_record(*first_empty_record_));
+  }
+  if (const std::optional<size_t> island = merger_.get_series_land().find_land();
+      island && !field_.options.land_value) {
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument,
+                   "unlike the values around it, one near {} is 0 in every record, which may be an "
+                   "undeclared fill value",
+                   format_point(field_.type, grid_, *island)),
+        {make_missing_value_choice(field_.options, 0),
+         make_missing_value_choice(field_.options, std::nullopt)});
   }
   RETURN_IF_ERROR(check_missing_values(/*reads_all_records=*/does_presence_vary_));
   return summary_;

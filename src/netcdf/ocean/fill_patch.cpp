@@ -11,7 +11,6 @@ namespace {
 // Covers the rounding of 273.15 to float, and that of an interpolation.
 constexpr double kZeroTolerance = 1e-4;
 constexpr double kEqualityTolerance = 1e-11;
-constexpr size_t kMinCellCount = 4;
 constexpr Interval kFreezingRangeDegC = {-2.05, -1.6};
 // No ice edge has the first around most of a patch, and the second is twice that of a sunrise.
 constexpr double kLargeStepK = 10;
@@ -71,7 +70,7 @@ double get_min_step(const OceanFieldType& type, double value, bool has_missing_v
 bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double min_step,
                    double large_step) {
   const std::vector<double>& rim = patch.rim_values;
-  if (patch.cells.size() < kMinCellCount || rim.empty() || std::ranges::any_of(rim, is_missing) ||
+  if (patch.cells.size() < 4 || rim.empty() || std::ranges::any_of(rim, is_missing) ||
       (std::abs(value) >= kZeroTolerance && std::set(rim.begin(), rim.end()).size() < 3)) {
     return false;
   }
@@ -86,25 +85,9 @@ bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double m
   return 2 * std::ranges::count_if(rim, is_step) > std::ssize(rim);
 }
 
-// A flux that passes through 0 is neither 0 in all `records` nor far from it on every side.
-bool is_small_island(const Patch& patch, std::span<const double> records, size_t record_size,
-                     double large_step) {
-  if (patch.cells.size() >= kMinCellCount || patch.rim_values.empty()) return false;
-  const auto [minimum, maximum] = std::ranges::minmax(patch.rim_values);
-  if (minimum <= large_step && maximum >= -large_step) return false;
-  for (size_t index = patch.cells.front(); index < records.size(); index += record_size) {
-    if (records[index] != 0) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
-std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
-                                         const WaterMask& water, std::span<const double> records,
-                                         const FileCellSize& file_cell_size, bool is_steady) {
-  if (type.is_on_edges || type.quantity == Quantity::kSpeed) return std::nullopt;
-  const size_t nx = grid[kLongitude].size(), level_size = nx * grid[kLatitude].size();
+double compute_large_flux_step(const TargetGrid& grid, const FileCellSize& file_cell_size) {
   double file_cell_degrees = 1;
   for (const auto& [kind, count] : {std::pair(kLongitude, file_cell_size.column_count),
                                     std::pair(kLatitude, file_cell_size.row_count)}) {
@@ -112,12 +95,17 @@ std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const Targe
     file_cell_degrees =
         std::max(file_cell_degrees, (grid[kind][1] - grid[kind][0]) * static_cast<double>(count));
   }
+  return kLargeStepWM2PerDegree * file_cell_degrees;
+}
+
+std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
+                                         const WaterMask& water, std::span<const double> records,
+                                         const FileCellSize& file_cell_size) {
+  if (type.is_on_edges || type.quantity == Quantity::kSpeed) return std::nullopt;
+  const size_t nx = grid[kLongitude].size(), level_size = nx * grid[kLatitude].size();
   const double large_step = type.quantity == Quantity::kHeatFlux
-                                ? kLargeStepWM2PerDegree * file_cell_degrees
+                                ? compute_large_flux_step(grid, file_cell_size)
                                 : kLargeStepK;
-  // One record of a series may be 0 by chance, as over an island at dawn.
-  const bool finds_small_islands =
-      type.quantity == Quantity::kHeatFlux && (is_steady || records.size() > level_size);
   for (size_t offset = 0; offset < records.size(); offset += level_size) {
     const std::span level = records.subspan(offset, level_size);
     const size_t first_point = offset % water.size();
@@ -128,10 +116,8 @@ std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const Targe
       const double min_step = get_min_step(type, level[cell], has_missing_value);
       if (min_step == 0) continue;
       const Patch patch = collect_patch(level, nx, cell, file_cell_size, is_visited);
-      if (is_fill_patch(type.quantity, patch, level[cell], min_step, large_step) ||
-          (finds_small_islands && is_small_island(patch, records, level_size, large_step))) {
+      if (is_fill_patch(type.quantity, patch, level[cell], min_step, large_step))
         return FillPatch{level[cell], first_point + cell, patch.cells.size()};
-      }
     }
   }
   return std::nullopt;

@@ -20,6 +20,9 @@ struct FileCellSize {
   size_t row_count = 1;
 };
 
+// In W/m^2: twice what a sunrise explains across a cell of the file or of the grid.
+double compute_large_flux_step(const TargetGrid& grid, const FileCellSize& file_cell_size);
+
 // Returns at least four connected cells of one level of `records` that lie in the job's water,
 // adjoin no missing value, and have one value that differs from most around them:
 // - 0 degC, by over 2 K.
@@ -28,10 +31,9 @@ struct FileCellSize {
 // - A flux of 0, by over 35 W/m^2.
 // The 5 K and the flux need a level without a missing value, and so without another way to mark
 // land. One row or column needs 10 K or 70 W/m^2 per degree, as does a flux at an edge of the grid,
-// which may be the night. Fewer cells of a flux need that step on all sides, with one sign, and
-// must be 0 in all `records`, of which there are several unless the input `is_steady`.
+// which may be the night.
 std::optional<FillPatch> find_fill_patch(const OceanFieldType& type, const TargetGrid& grid,
                                          const WaterMask& water, std::span<const double> records,
-                                         const FileCellSize& file_cell_size, bool is_steady);
+                                         const FileCellSize& file_cell_size);
 
 }  // namespace parareal::netcdf

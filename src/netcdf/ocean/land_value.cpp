@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 namespace parareal::netcdf {
 namespace {
@@ -19,26 +20,30 @@ constexpr double kMaxPolarGradientWM2PerDegree = 7;
 }  // namespace
 
 void SeriesLand::add_records(const SeriesLand& other) {
-  points_.resize(other.points_.size());
+  if (!std::exchange(has_records_, true)) points_.resize(other.points_.size());
+  if (other.points_.empty()) points_.clear();
   for (size_t index = 0; index < points_.size(); ++index) {
-    points_[index].has_only_value &= other.points_[index].has_only_value;
+    points_[index].is_constant &= other.points_[index].is_constant;
     points_[index].is_unconfirmed |= other.points_[index].is_unconfirmed;
     points_[index].is_implausible |= other.points_[index].is_implausible;
   }
 }
 
 bool SeriesLand::has_candidates() const {
-  return points_.empty() || std::ranges::any_of(points_, &Point::has_only_value);
+  return !has_records_ || std::ranges::any_of(points_, &Point::is_constant);
+}
+
+std::optional<size_t> SeriesLand::find_land() const {
+  const auto land = std::ranges::find_if(
+      points_, [](const Point& point) { return point.is_constant && point.is_implausible; });
+  if (land == points_.end()) return std::nullopt;
+  return land - points_.begin();
 }
 
 WaterMask SeriesLand::remove_land(WaterMask water) const {
-  const auto is_land = [](const Point& point) {
-    return point.has_only_value && point.is_implausible;
-  };
-  if (std::ranges::none_of(points_, is_land)) return water;
+  if (!find_land()) return water;
   for (size_t index = 0; index < points_.size(); ++index) {
-    if (points_[index].has_only_value && points_[index].is_unconfirmed)
-      water[index].wet_fraction = 0;
+    if (points_[index].is_constant && points_[index].is_unconfirmed) water[index].wet_fraction = 0;
   }
   return water;
 }
@@ -198,14 +203,14 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
     range.add_value(get_known_value(index));
   std::vector<size_t> plausible_indexes;
   std::optional<size_t> land_index;
-  std::vector<SeriesLand::Point> points(water_.size(), {.has_only_value = false});
+  std::vector<SeriesLand::Point> points(water_.size(), {.is_constant = false});
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
         !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
       continue;
     }
     SeriesLand::Point& point = points[index - first_index];
-    point.has_only_value = !is_open_water(index);
+    point.is_constant = !is_open_water(index);
     if (is_uniform_flux || is_data(index)) {
       values[index] = unmasked_.values[index];
       if (type_.quantity == Quantity::kTemperature &&
@@ -247,6 +252,24 @@ Result<RegriddedField> LandValueLocator::restore_water_values(SeriesLand& series
     series_land.add_records(*record_land);
   }
   return result;
+}
+
+SeriesLand LandValueLocator::locate_islands(double min_step) const {
+  std::vector<SeriesLand::Point> points(water_.size());
+  for (size_t first_index = 0; first_index < masked_.values.size(); first_index += water_.size()) {
+    const bool has_missing_value =
+        std::ranges::any_of(std::span(unmasked_.values).subspan(first_index, water_.size()),
+                            [](double value) { return std::isnan(value); });
+    if (has_missing_value) return {};
+    for (size_t index = 0; index < points.size(); ++index) {
+      SeriesLand::Point& point = points[index];
+      point.is_constant &= water_[index].wet_fraction > 0 && contains_value(first_index + index);
+      point.is_implausible |=
+          point.is_constant && measure_distance_from_neighbours(
+                                   first_index + index, /*includes_levels=*/false) > min_step;
+    }
+  }
+  return SeriesLand(std::move(points));
 }
 
 std::optional<std::string> LandValueLocator::find_isolated_temperature() const {

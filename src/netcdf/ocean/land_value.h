@@ -10,29 +10,32 @@
 
 namespace parareal::netcdf {
 
-// What the records of a series show about the file's land in the job's coastal water. Land has the
-// land_value in every record, whereas a bay has it only at night.
+// What the records of a series show about the file's land in the job's water. Land has the value
+// that marks it in every record, whereas a bay has it only at night.
 class SeriesLand {
  public:
   struct Point {
-    bool has_only_value = true;   // In every record.
+    bool is_constant = true;      // It has the value in every record.
     bool is_unconfirmed = false;  // In some record, no open water confirms the value as data.
     bool is_implausible = false;  // In some record, it also does not fit the values around it.
   };
 
   SeriesLand() = default;
-  explicit SeriesLand(std::vector<Point> points) : points_(std::move(points)) {}
+  explicit SeriesLand(std::vector<Point> points) : points_(std::move(points)), has_records_(true) {}
 
-  // A default-constructed object has no records.
+  // A default-constructed object has no records, and as `other` it has no constant point.
   void add_records(const SeriesLand& other);
   // Whether further records could still show any land.
   bool has_candidates() const;
-  // If a point with only the value is implausible, the file's coast is wider than the job's. All
-  // unconfirmed points with only the value are then land, and dry in the result.
+  // Returns a constant point that is implausible.
+  std::optional<size_t> find_land() const;
+  // With such a point, the file's coast is wider than the job's. All constant, unconfirmed points
+  // are then land, and dry in the result.
   WaterMask remove_land(WaterMask water) const;
 
  private:
   std::vector<Point> points_;
+  bool has_records_ = false;
 };
 
 // The constructor's arguments must outlive the object.
@@ -53,6 +56,10 @@ class LandValueLocator {
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
   // temperatures of the adjacent cells, and those have no missing value.
   std::optional<std::string> find_isolated_temperature() const;
+
+  // For a flux. A wet point that contains the value is implausible if the other values in and
+  // around it lie over `min_step` to one side. A record with missing values marks land by those.
+  SeriesLand locate_islands(double min_step) const;
 
  private:
   struct ValueRange;

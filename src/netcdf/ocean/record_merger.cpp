@@ -12,6 +12,7 @@ InputResult<std::vector<double>> RecordMerger::take_values() {
     RETURN_IF_ERROR(batch);
     batch_ = *std::move(batch);
     batch_offset_ = 0;
+    series_land_.add_records(batch_.series_land);
     if (batch_.zero_pattern.has_zeros()) zero_pattern_.intersect_with(batch_.zero_pattern);
   }
   if (batch_.field.values.size() == record_size_) return std::exchange(batch_.field.values, {});

@@ -25,6 +25,8 @@ class RecordMerger {
   const std::vector<float>& get_valid_fractions() const { return batch_.field.valid_fractions; }
   // Common to the batches so far in which all records have zeros.
   const ZeroPattern& get_zero_pattern() const { return zero_pattern_; }
+  // Of the batches so far.
+  const SeriesLand& get_series_land() const { return series_land_; }
 
  private:
   // Removes the first of `remaining_records_`.
@@ -36,6 +38,7 @@ class RecordMerger {
   ConvertedRecords batch_;
   size_t batch_offset_ = 0;
   ZeroPattern zero_pattern_;
+  SeriesLand series_land_;
 };
 
 }  // namespace parareal::netcdf
