@@ -42,6 +42,7 @@ std::vector<json> list_elements(JsonReader& table, const std::string& key) {
 }
 
 std::optional<std::string> convert_to_text(const json& value) {
+  if (value.is_number_integer()) return value.dump();  // A double would round it above 2^53.
   if (value.is_number()) return format_json(format_number(value.get<double>()));
   if (!value.is_string()) return std::nullopt;
   const auto& text = value.get_ref<const std::string&>();
