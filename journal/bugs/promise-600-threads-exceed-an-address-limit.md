@@ -15,6 +15,12 @@ the service has chosen L, so L cannot depend on it.
 | Unlimited | A thread that uses 3 MiB; see [promise-561](promise-561-threads-get-a-smaller-stack.md) |
 | Any value above 8 MiB | A script whose `ulimit -v` has room for its threads only at 8 MiB each |
 
-A preloaded library could set the threads' size apart from L. It would not reach a static program, or a script that sets `LD_PRELOAD` or clears its environment, whose threads would then have 2 MiB. It was not built.
+Three other ways were considered, and none was built:
+
+| Way | Fails |
+|---|---|
+| A preloaded library sets the threads' size apart from L. | It does not reach a static program, or a script that sets `LD_PRELOAD` or clears its environment, whose threads would then have 2 MiB. |
+| L is 8 MiB if the script's text has `ulimit -v`. | A script with that line and large automatic arrays, which runs today. A limit in another file, or from `prlimit`, is missed. |
+| A launch that fails is repeated with 8 MiB. | An exit code does not show the cause, so every blow-up and every launch that a check expects to fail would run twice. |
 
 **Test.** The expected failure is in `tests/known_issues/test_stack_limit.py`.

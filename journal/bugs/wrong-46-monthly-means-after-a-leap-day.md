@@ -40,7 +40,24 @@ compares the restart itself, from the run's start (hang-780). The task's work is
 - Crossing a restart by a few steps, for twice the work: it misses every mean that ends later.
 - Passing a restart whose longer launch fails: that is no evidence.
 
-**Still open.** A value that the restart files omit, and that has no effect for a whole slice, is in no launch of two slices. Only one launch of the whole run has it, which failed as described above.
-A continuation's start is not crossed, since its task has no earlier state.
+## The remaining forms
+
+**A value that the restart files omit, and that has no effect for a whole slice,** is in no launch of two slices. For any number of slices in a launch, a longer delay escapes it, so only one launch of the whole run has it.
+
+That was built once more: the last task launched all steps, passed if the model could not, and compared the final states. It failed in three ways:
+
+- It refused a model whose state was wrong from step 16 of 20, but only after the wrong slices had been reported.
+- If the value changed only that step's output, the run still completed with it. The last task has no earlier outputs, and would have to repeat all slices too.
+- A right job of 30 slices with 4 MB of output each, which completes in a `TMPDIR` of 100 MB, failed in its last slice because that was full. A full disk is a node's fault, and cannot count as a pass.
+
+One launch of the whole run also needs a node that stays up for all of it, which slices exist to avoid.
+
+**A dependence on the restart at a continuation's start alone** needs a launch that crosses that step, from the start of the predecessor's last slice. Either task would need a new stored field:
+
+- The continuation's record has only the final state. It would need the earlier one, which thinning may have released, and the predecessor's job, since its own keys may differ. A slice directory has neither.
+- The predecessor's last task could launch past its end, if the forcing exists. It cannot fail for a difference, since a run may end where the model cannot restart (`test_continuation_may_end_where_the_model_cannot_restart`).
+  So it would have to store its verdict, and the last slice has no checkpoint to hold it, nor has `slice.json` a field.
+
+**With `check_every_restart = false`,** the argument under "What that left open" applies: only the launch that the key declines shows it.
 
 **Test.** `tests/models/test_every_restart.py`, and `RestartEvidenceTest.FindsEachInexactRestartEvenIfItsFirstComparisonFails`. The expected failure is in `tests/known_issues/test_unchecked_assumptions.py`.

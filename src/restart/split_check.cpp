@@ -366,8 +366,11 @@ class SplitChecker {
     const std::string* pattern = find_unmatched_pattern(slices);
     if (pattern == nullptr) return {};
     return make_error(ErrorCode::kInvalidArgument,
-                      "model.outputs entry \"{}\" matches no file in {}; correct or remove it",
-                      *pattern, slices.describe_steps());
+                      "model.outputs entry \"{}\" matches no file in {}; correct or remove it{}",
+                      *pattern, slices.describe_steps(),
+                      options_.begins_chain || boundaries_[0] == 0
+                          ? ""
+                          : ". A continuation inherits model.outputs unless its job sets that key");
   }
 
   static constexpr int64_t kMaxPartCount = 73;  // The pentads of a year.

@@ -5,7 +5,7 @@ from pathlib import Path
 from support.harness import Client
 from support.isolation import UNISOLATED_ENVIRONMENT
 from support.scenarios import assert_promise, known_issue
-from support.shell_models import write_job
+from support.shell_models import run_chain, write_job
 
 
 @known_issue("hang-902")
@@ -21,4 +21,13 @@ echo $((total + ($1 / 4) * ($2 - $1))) > restart_total"""
     arguments = ["serial", job_path, "--raw", tmp_path / "result"]
     process = Client(None, UNISOLATED_ENVIRONMENT).run(*arguments, exit_code=None)
     assert process.returncode == 0 or "restarting changes" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("hang-1021")
+def test_continuation_may_inherit_the_pattern_of_a_cold_start_output(tmp_path: Path) -> None:
+    script = "[ $1 != 0 ] || echo 1 > geometry.txt; echo $2 > restart.txt"
+    job_path = write_job(tmp_path, script, {}, 2, 1, outputs=["geometry.txt"])
+    process = run_chain(job_path, [{"steps": 2, "slices": 1, "step_multiple": 2}])[-1]
+    assert process.returncode == 0 or "inherits model.outputs" in process.stderr, process.stderr
     assert_promise(process.returncode == 0, process.stderr)
