@@ -12,6 +12,6 @@
 per run and 5 s in nights with ample space.
 
 **Cost.** That version, under this condition only. The command run waits up to 5 s longer than necessary. The free space of another node is up to about 2 s older than the reservation, so what
-is written in that time can be counted as free. Admission still counts the whole reservations unless they have been lowered ([hang-793](hang-793-used-space-stays-reserved.md)).
+is written in that time can be counted as free. The fix of [hang-793](hang-793-used-space-stays-reserved.md) closed that gap, and extended the rule to admission.
 
 **Test.** `test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation`.

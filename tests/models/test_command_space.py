@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support import faults
 from support.compute_nodes import start_compute_nodes
-from support.harness import Cluster, wait_until
+from support.harness import Cluster, poll_until, wait_until
 from support.run_records import restart_with_keys
 from support.scenarios import HEARTBEAT_OPTIONS, SLEEPING_JOB, TINY_JOB
 from support.shell_models import write_job
@@ -123,8 +123,28 @@ def test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation(
     cluster.wait_for_slices(reserving_id, 22)
     cluster.run("hold", reserving_id)
     cluster.run("release", run_id)
+
+    def has_unreserved_space() -> bool:
+        status = cluster.send_request(0, "GET", "/v1/cluster").body
+        free_bytes = sum(node["free_disk_bytes"] for node in status["nodes"])
+        return bool(status["reserved_disk_bytes"] + faults.MIB < free_bytes)
+
+    assert poll_until(has_unreserved_space, 8)  # The launches may take longer on a busy host.
     cluster.wait_for_state(run_id, "complete")
 
     unsaved_count = 28 - cluster.get_status(reserving_id)["accepted_count"]
     status = cluster.send_request(0, "GET", "/v1/cluster").body
     assert status["reserved_disk_bytes"] >= min_mib_per_slice * unsaved_count * faults.MIB
+
+
+def test_tiny_job_is_admitted_beside_a_run_that_has_used_its_reservation(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(2, "--solve-slots", 2, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0, 1)
+    job = {"steps": 28, "slices": 28, "tolerance": 0, "model": {"grid": [128, 128, 8]}}
+    run_id = cluster.submit_by_http(job | {"cost": {"mode": "sleep", "step_cost_us": 200_000}})
+    cluster.wait_for_slices(run_id, 22)
+    cluster.run("hold", run_id)
+    # The latest slices count as reserved until the samples of the free space reflect them.
+    assert poll_until(lambda: cluster.post_job(TINY_JOB, "tiny").status == 200, 8)

@@ -44,6 +44,10 @@ class RunQueue {
     return unreserved_space_ != nullptr && unreserved_space_->may_delay_command_run();
   }
 
+  int64_t compute_tolerated_excess_bytes() {
+    return unreserved_space_ ? unreserved_space_->compute_tolerated_excess_bytes() : INT64_MAX;
+  }
+
   // Empty unless the run is due to return to the queue.
   DiskIds get_due_failed_disks(const std::string& run_id) const;
 

@@ -206,18 +206,22 @@ void RecordReplica::handle_tick() {
   if (is_retry_due || has_view_changed || !sync_.is_idle() || !decisions_.empty()) advance();
 }
 
-void RecordReplica::release_used_reservation() {
+void RecordReplica::release_used_reservation(int64_t tolerated_bytes) {
   const pb::RunSummary& summary = state_.get_summary();
-  const int saved_count = std::min(state_.get_saved_count(), sync_.get_confirmed_count());
+  const int current_count = std::min(state_.get_saved_count(), sync_.get_confirmed_count());
+  const int saved_count =
+      std::min(current_count, std::exchange(earlier_saved_count_, current_count));
+  if (saved_count <= 0 || !is_created(summary) || !is_active(summary) ||
+      summary.storage_bytes() <= tolerated_bytes || !decisions_.empty() || !sync_.is_caught_up() ||
+      !is_acting_holder()) {
+    return;
+  }
   int64_t diagnostics_bytes = 0;
   for (const pb::SavedSlice& slice : std::span(state_.get_slices()).first(saved_count))
     diagnostics_bytes += slice.certificate().diagnostics().size_bytes();
   const int64_t size_bytes =
       estimate_remaining_bytes(state_.get_job(), saved_count, diagnostics_bytes);
-  if (!is_created(summary) || !is_active(summary) || size_bytes >= summary.storage_bytes() ||
-      !decisions_.empty() || !sync_.is_caught_up() || !is_acting_holder()) {
-    return;
-  }
+  if (summary.storage_bytes() - size_bytes <= tolerated_bytes) return;
   const auto lower_reservation = [size_bytes](pb::Register& value, int64_t) {
     if (!is_active(value.summary()) || size_bytes >= value.summary().storage_bytes()) return false;
     value.mutable_summary()->set_storage_bytes(size_bytes);

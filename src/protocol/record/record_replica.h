@@ -62,8 +62,10 @@ class RecordReplica {
   void handle_vote_request(const pb::Envelope& message);
   void handle_report(const pb::Envelope& message);
   void handle_tick();
-  // Lowers an active run's storage_bytes by what its saved slices had reserved.
-  void release_used_reservation();
+  // Lowers an active run's storage_bytes by what its saved slices had reserved, if that exceeds
+  // `tolerated_bytes`. Only those count that were saved at the previous call, since the samples of
+  // the free space may not reflect the later ones.
+  void release_used_reservation(int64_t tolerated_bytes);
   // The MaintenanceQueue has admitted this record.
   void start_maintenance();
   // Whether the run is deleted or this node is no longer one of its holders.
@@ -134,6 +136,7 @@ class RecordReplica {
   std::optional<Instant> unpublished_since_;
   // Such copies have outlasted an earlier admission, and continue without one.
   bool was_copying_at_admission_ = false;
+  int earlier_saved_count_ = 0;  // At the latest release_used_reservation.
   uint64_t observed_change_count_ = 0;
   Instant peers_updated_at_ = kDistantPast;
 

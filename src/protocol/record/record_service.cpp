@@ -24,7 +24,10 @@ constexpr int kMaxRecentLoadCount = 128;
 // Each live holder leaves a start to those before it for this long.
 constexpr Intervals kStartHedgeDelay{1.5};
 // The shortest time between two reductions of a run's reservation. Each is a register version.
-constexpr Intervals kReservationPeriod{5};
+// Longer than the age of the samples of the nodes' free space.
+constexpr Intervals kMinReservationPeriod{3};
+// All nodes learn of a lowered reservation, so this limits their rate in the cluster.
+constexpr Intervals kReservationPeriodPerRun{0.01};
 
 // The versions that decide the outcome and the final saved count keep the holders.
 bool has_first_holders(const pb::RunSummary& summary) {
@@ -257,11 +260,15 @@ void RecordService::handle_tick() {
     check_old_disk_recovery();
     publish_recomputation_slots();
   }
+  const auto started_count =
+      static_cast<double>(context_.catalog.get_active_table().get_entries().size());
+  const Intervals reservation_period{
+      std::max(kMinReservationPeriod.count, kReservationPeriodPerRun.count * started_count)};
   if (context_.is_ready &&
-      context_.runtime.restart_if_elapsed(reservations_checked_at_, kReservationPeriod) &&
-      queue_.may_delay_command_run()) {
+      context_.runtime.restart_if_elapsed(reservations_checked_at_, reservation_period)) {
+    const int64_t tolerated_bytes = queue_.compute_tolerated_excess_bytes();
     for (const std::string& run_id : ticks_.get_run_ids())
-      replicas_.at(run_id)->release_used_reservation();
+      replicas_.at(run_id)->release_used_reservation(tolerated_bytes);
   }
   if (context_.runtime.restart_if_elapsed(unloaded_at_, kRetryPeriod) ||
       recent_load_count_ >= kMaxRecentLoadCount) {

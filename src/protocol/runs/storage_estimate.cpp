@@ -60,28 +60,24 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
 }
 
 int64_t estimate_storage_bytes(const pb::Job& job) {
-  const pb::Problem& problem = job.problem();
-  const int64_t size_bytes = estimate_storage_bytes(problem);
-  // An outage of the store suspends the thinning, and must not stop the run.
-  if (job.keep_every_slices() <= 1 || !job.deliver_to().empty() ||
-      get_method(problem) != Method::kSequential) {
-    return size_bytes;
-  }
-  const int64_t slice_count =
-      problem.slice_count() / job.keep_every_slices() + kUnthinnedSliceCount;
-  return std::min(size_bytes, kSavedStateCountPerSlice * slice_count * problem.state_size_bytes() +
-                                  kDiagnosticsCopyCount * problem.output_plan().size_bytes() +
-                                  kUnthinnedSizeBytes);
+  return estimate_remaining_bytes(job, /*saved_count=*/0, /*saved_diagnostics_bytes=*/0);
 }
 
 int64_t estimate_remaining_bytes(const pb::Job& job, int saved_count,
                                  int64_t saved_diagnostics_bytes) {
   const pb::Problem& problem = job.problem();
+  const int64_t unsaved_count = problem.slice_count() - saved_count;
   const int64_t diagnostics_bytes =
       std::max<int64_t>(problem.output_plan().size_bytes() - saved_diagnostics_bytes, 0);
-  return std::min(
-      estimate_storage_bytes(job),
-      estimate_suffix_bytes(problem, problem.slice_count() - saved_count, diagnostics_bytes));
+  const int64_t size_bytes = estimate_suffix_bytes(problem, unsaved_count, diagnostics_bytes);
+  // An outage of the store suspends the thinning, and must not stop the run.
+  if (job.keep_every_slices() <= 1 || !job.deliver_to().empty() ||
+      get_method(problem) != Method::kSequential) {
+    return size_bytes;
+  }
+  const int64_t slice_count = unsaved_count / job.keep_every_slices() + kUnthinnedSliceCount;
+  return std::min(size_bytes, kSavedStateCountPerSlice * slice_count * problem.state_size_bytes() +
+                                  kDiagnosticsCopyCount * diagnostics_bytes + kUnthinnedSizeBytes);
 }
 
 int64_t estimate_kept_bytes(const pb::Problem& problem, int keep_every_slices) {

@@ -10,6 +10,8 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kRecountPeriod{1};
+// The tolerated excesses of all runs add up to the unreserved space divided by this.
+constexpr int64_t kExcessDivisor = 32;
 // Two copies.
 constexpr int64_t kMaxSavedStateBytes = 2 * kMaxStreamedBlobSizeBytes;
 
@@ -35,6 +37,16 @@ bool UnreservedSpace::may_delay_command_run() {
   return is_exceeded_by(kMaxSavedStateBytes) &&
          std::ranges::any_of(context_.catalog.get_active_table().get_entries(),
                              is_started_command_run);
+}
+
+int64_t UnreservedSpace::compute_tolerated_excess_bytes() {
+  const std::optional<int64_t> free_bytes = count_free_bytes();
+  if (!free_bytes) return INT64_MAX;
+  if (may_delay_command_run()) return 0;
+  const Catalog& catalog = context_.catalog;
+  const int64_t run_count = std::ssize(catalog.get_active_table().get_entries());
+  return std::max<int64_t>(*free_bytes - catalog.get_active_storage_bytes(), 0) /
+         (kExcessDivisor * std::max<int64_t>(run_count, 1));
 }
 
 // A node that is down counts with its last sample, since the runs were admitted with its space.

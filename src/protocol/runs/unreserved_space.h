@@ -19,6 +19,9 @@ class UnreservedSpace {
   bool is_exceeded_by(int64_t size_bytes);
   // Whether a command run has started, and the largest possible state would take such space.
   bool may_delay_command_run();
+  // What a started run has written counts as used and as reserved. Returns how much of that each
+  // run may have before its reservation is worth lowering.
+  int64_t compute_tolerated_excess_bytes();
 
  private:
   // Returns nothing until each storage node has reported its space.

@@ -121,6 +121,34 @@ TEST(StateSpaceTest, ManyRunsShareSmallCaches) {
     expect_completion(scenario, std::to_string(index), 30min);
 }
 
+TEST(StateSpaceTest, AdmissionCountsUsedSpaceOnceAndEveryAdmittedRunCompletes) {
+  constexpr int kSliceCount = 40;
+  ScenarioOptions options = make_sequential_options(kSliceCount);
+  options.solve_duration = 2s;
+  Scenario scenario(options);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.get_disk().set_capacity_bytes(60 * kStateSizeBytes);
+  add_compute_nodes(scenario, 1, /*cache_state_count=*/100);
+  const auto is_admitted = [&](int slice_count) {
+    const pb::Job job =
+        make_job(scenario.add_problem(make_sequential_options(slice_count).problem), 2s);
+    const pb::ClientRequest request = make_submit_request(std::to_string(slice_count), job);
+    return scenario.get_cluster()
+        .execute_request(scenario.get_node(0), request)
+        .error_message()
+        .empty();
+  };
+  // Of the space for 180 states, a slice reserves 4 and then uses 2.
+  ASSERT_TRUE(is_admitted(kSliceCount));
+  scenario.get_loop().run_for(1s);
+  EXPECT_FALSE(is_admitted(6));
+  scenario.get_loop().run_for(1min);
+  EXPECT_FALSE(is_admitted(22));
+  ASSERT_TRUE(is_admitted(15));
+  expect_completion(scenario, "15", 5min);
+  expect_completion(scenario, std::to_string(kSliceCount), 5min);
+}
+
 TEST(StateSpaceTest, SliceThatBarelyFitsAndKeepsAdvancingIsNotDelayed) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     ScenarioOptions options =
