@@ -3,9 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <charconv>
+
 #include "bundle/cached_layer.h"
 #include "bundle/layer_unpacker.h"
-#include "bundle/tree_verifier.h"
 #include "common/atomic_file.h"
 #include "common/steady_time.h"
 
@@ -22,15 +23,20 @@ fs::path get_path_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-// Without the file, a TreeVerifier hashes the layer.
-Digest read_signature(const CachedLayer& layer) {
-  const Result<std::string> signature = read_file(layer.get_signature_path(), kDigestSizeBytes);
-  return signature ? *signature : Digest();
+// Without its files, a TreeVerifier computes the layer's digests.
+TreeEvidence read_evidence(const CachedLayer& layer) {
+  TreeEvidence evidence;
+  if (const Result<std::string> bytes = read_file(layer.get_signature_path(), kDigestSizeBytes))
+    evidence.signature = *bytes;
+  if (const Result<std::string> text = read_file(layer.get_checksum_path(), /*max_size_bytes=*/20))
+    std::from_chars(text->data(), text->data() + text->size(), evidence.checksum);
+  return evidence;
 }
 
 // After a failure, no process trusts the layer's signature any more.
-Result<void> verify_cached_layer(const CachedLayer& layer, TreeVerifier& verifier) {
-  Result<void> outcome = verifier.verify();
+Result<void> verify_cached_layer(const CachedLayer& layer, TreeVerifier& verifier,
+                                 TreeCheck check) {
+  Result<void> outcome = verifier.verify(check);
   if (!outcome && layer.is_current()) unlink(layer.get_signature_path().c_str());
   return outcome;
 }
@@ -44,11 +50,11 @@ struct UnpackedBundle::State {
   const fs::path model_directory = model_layer.get_files_directory();
   const fs::path environment_directory = environment_layer.get_files_directory();
   TreeVerifier model_verifier{bundle.model_layer, model_directory, TreeScope::kUnpackedLayer,
-                              read_signature(model_layer)};
+                              read_evidence(model_layer)};
   TreeVerifier environment_verifier{bundle.environment_layer, environment_directory,
-                                    TreeScope::kUnpackedLayer, read_signature(environment_layer)};
+                                    TreeScope::kUnpackedLayer, read_evidence(environment_layer)};
   TreeVerifier installation_verifier{bundle.environment_layer, "/", TreeScope::kInstalledFiles,
-                                     /*known_signature=*/{}, bundle.settings.declared_directories};
+                                     /*evidence=*/{}, bundle.settings.declared_directories};
 };
 
 UnpackedBundle::UnpackedBundle(Bundle bundle, CachedLayer model_layer,
@@ -63,14 +69,14 @@ const fs::path& UnpackedBundle::get_environment_directory() const {
 
 const fs::path& UnpackedBundle::get_model_directory() const { return state_->model_directory; }
 
-Result<void> UnpackedBundle::verify_unisolated_files() const {
-  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier));
-  return state_->installation_verifier.verify();
+Result<void> UnpackedBundle::verify_unisolated_files(TreeCheck check) const {
+  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier, check));
+  return state_->installation_verifier.verify(check);
 }
 
-Result<void> UnpackedBundle::verify_unpacked_files() const {
-  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier));
-  return verify_cached_layer(state_->environment_layer, state_->environment_verifier);
+Result<void> UnpackedBundle::verify_unpacked_files(TreeCheck check) const {
+  RETURN_IF_ERROR(verify_cached_layer(state_->model_layer, state_->model_verifier, check));
+  return verify_cached_layer(state_->environment_layer, state_->environment_verifier, check);
 }
 
 BundleCache::BundleCache(const fs::path& directory, int64_t max_size_bytes)
@@ -146,9 +152,8 @@ Result<void> BundleCache::create_layer(const CachedLayer& layer, const Manifest&
     fs::remove_all(root, ignored_error);
     return result;
   }
-  RETURN_IF_ERROR(
-      record_signature(layer, compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer),
-                       compute_next_hash_time_s(manifest)));
+  RETURN_IF_ERROR(hash_layer(layer, manifest,
+                             compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer)));
   return replace_file(layer.get_manifest_path(), encoding, Durability::kUntilReboot);
 }
 
@@ -159,21 +164,30 @@ Result<void> BundleCache::verify_layer(const CachedLayer& layer, const Manifest&
     return make_error(ErrorCode::kDataLoss, "{} is damaged", layer.get_manifest_path().string());
   const fs::path root = layer.get_files_directory();
   const Digest signature = compute_tree_signature(manifest, root, TreeScope::kUnpackedLayer);
-  const double start_time_s = get_steady_time_s();
-  if (read_signature(layer) == signature) {
+  if (read_evidence(layer).signature == signature) {
     const std::lock_guard lock(mutex_);
     const Verification& verification = verifications_[root];
-    if (verification.signature == signature && start_time_s < verification.next_hash_time_s)
+    if (verification.signature == signature && get_steady_time_s() < verification.next_hash_time_s)
       return {};
   }
-  RETURN_IF_ERROR(verify_tree(manifest, root, TreeScope::kUnpackedLayer));
-  return record_signature(layer, signature,
-                          compute_next_hash_time_s(manifest, get_steady_time_s() - start_time_s));
+  return hash_layer(layer, manifest, signature);
 }
 
-Result<void> BundleCache::record_signature(const CachedLayer& layer, const Digest& signature,
-                                           double next_hash_time_s) {
-  if (read_signature(layer) != signature)
+Result<void> BundleCache::hash_layer(const CachedLayer& layer, const Manifest& manifest,
+                                     const Digest& signature) {
+  const double start_time_s = get_steady_time_s();
+  const Result<Checksum> checksum =
+      verify_tree(manifest, layer.get_files_directory(), TreeScope::kUnpackedLayer);
+  RETURN_IF_ERROR(checksum);
+  const double next_hash_time_s =
+      compute_next_hash_time_s(manifest, get_steady_time_s() - start_time_s);
+  const TreeEvidence evidence = read_evidence(layer);
+  // The file only saves time, so a full disk must not discard a layer of an earlier release.
+  if (evidence.checksum != *checksum) {
+    std::ignore = replace_file(layer.get_checksum_path(), std::to_string(*checksum),
+                               Durability::kUntilReboot);
+  }
+  if (evidence.signature != signature)
     RETURN_IF_ERROR(replace_file(layer.get_signature_path(), signature, Durability::kUntilReboot));
   const std::lock_guard lock(mutex_);
   if (verifications_.size() >= kMaxSignatureCount) verifications_.clear();

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "bundle/bundle.h"
+#include "bundle/tree_verifier.h"
 
 namespace parareal {
 
@@ -20,11 +21,11 @@ class UnpackedBundle {
   const std::filesystem::path& get_environment_directory() const;
   const std::filesystem::path& get_model_directory() const;
   // Checks what a model without isolation uses: the unpacked model layer, and this machine's own
-  // files at the paths of the environment layer. After one success it mostly calls lstat(2), and
-  // fails from the moment that any of them is written. Thread-safe.
-  Result<void> verify_unisolated_files() const;
+  // files at the paths of the environment layer. After one success, it fails from the moment that
+  // any of them is written. Thread-safe.
+  Result<void> verify_unisolated_files(TreeCheck check = TreeCheck::kContent) const;
   // Likewise for a model in a sandbox, which uses both unpacked layers.
-  Result<void> verify_unpacked_files() const;
+  Result<void> verify_unpacked_files(TreeCheck check = TreeCheck::kContent) const;
 
  private:
   friend class BundleCache;
@@ -56,8 +57,8 @@ class BundleCache {
   Result<void> create_layer(const CachedLayer& layer, const Manifest& manifest,
                             const BundleBlobReader& read_blob);
   Result<void> verify_layer(const CachedLayer& layer, const Manifest& manifest);
-  Result<void> record_signature(const CachedLayer& layer, const Digest& signature,
-                                double next_hash_time_s);
+  Result<void> hash_layer(const CachedLayer& layer, const Manifest& manifest,
+                          const Digest& signature);
 
   const std::filesystem::path layers_directory_;
   const int64_t max_size_bytes_;

@@ -36,6 +36,12 @@ class BundleCacheTest : public BundleFixture {
     return *read_file(unpacked.get_model_directory() / "slab.d/table", SIZE_MAX);
   }
 
+  static volatile char* map_for_writing(const fs::path& path, size_t size_bytes) {
+    fs::permissions(path, fs::perms::owner_write, fs::perm_options::add);
+    return static_cast<volatile char*>(mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                                            open_file(path, O_RDWR)->get(), 0));
+  }
+
   // Leaves room for the environment layer and `table_count` tables of 1 MB.
   int64_t compute_cache_size(int table_count) const {
     return compute_content_size_bytes(pack_model()->get_bundle().environment_layer) +
@@ -109,9 +115,7 @@ TEST_F(BundleCacheTest, ReplacesLayerThatChangesWithoutItsSignature) {
       get_steady_time_s();
   for (const bool has_user : {true, false}) {
     const fs::path path = unpack_bundle(cache_, packed)->get_model_directory() / "slab.d/table";
-    fs::permissions(path, fs::perms::owner_write, fs::perm_options::add);
-    auto* const bytes = static_cast<volatile char*>(
-        mmap(nullptr, 3, PROT_READ | PROT_WRITE, MAP_SHARED, open_file(path, O_RDWR)->get(), 0));
+    volatile char* const bytes = map_for_writing(path, 3);
     bytes[0] = 'o';
     const UnpackedBundle unpacked = *unpack_bundle(cache_, packed);
     EXPECT_TRUE(unpacked.verify_unpacked_files());
@@ -125,16 +129,34 @@ TEST_F(BundleCacheTest, ReplacesLayerThatChangesWithoutItsSignature) {
   }
 }
 
-// The known issue wrong-720. The changed digest stands for a changed file.
-TEST_F(BundleCacheTest, DISABLED_ReadsLargeLayerBeforeEachResult) {
-  const PackedBundle packed = pack_table(std::string(200'000'000, 'a'));
+TEST_F(BundleCacheTest, ReadsLargeLayerBeforeEachResult) {
+  constexpr size_t kSizeBytes = 200'000'000;
+  const PackedBundle packed = pack_table(std::string(kSizeBytes, 'a'));
+  const fs::path path = unpack_bundle(cache_, packed)->get_model_directory() / "slab.d/table";
+  volatile char* const bytes = map_for_writing(path, kSizeBytes);
+  bytes[kSizeBytes - 1] = 'a';
   const UnpackedBundle unpacked = *unpack_bundle(cache_, packed);
-  Manifest manifest = packed.get_bundle().model_layer;
-  TreeVerifier verifier(manifest, unpacked.get_model_directory(), TreeScope::kUnpackedLayer);
-  ASSERT_TRUE(verifier.verify());
-  std::ranges::find(manifest.entries, "slab.d/table", &ManifestEntry::path)->chunk_digests[0][0] ^=
-      1;
-  EXPECT_FALSE(verifier.verify()) << "the corruption is missed";
+  ASSERT_TRUE(unpacked.verify_unpacked_files());
+  bytes[kSizeBytes - 1] = 'b';
+  const Result<void> outcome = unpacked.verify_unpacked_files();
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("slab.d/table is missing or differs"));
+  EXPECT_EQ(read_table(*unpack_bundle(cache_, packed)).back(), 'a');
+}
+
+// A layer of an earlier release has no such file.
+TEST_F(BundleCacheTest, KeepsLayerWhoseChecksumFileIsMissingOrWrong) {
+  const PackedBundle packed = pack_table("old");
+  const fs::path path = unpack_bundle(cache_, packed)->get_model_directory() / "../checksum";
+  const std::string checksum = *read_file(path, SIZE_MAX);
+  for (const char* command : {"rm ", "echo 1 > "}) {
+    run_shell(command + path.string());
+    EXPECT_TRUE(cache_.open(packed.get_bundle().manifest_digest)->verify_unpacked_files());
+    BundleCache restarted_cache(get_path("cache"));
+    EXPECT_TRUE(unpack_bundle(restarted_cache, packed));
+    EXPECT_EQ(*read_file(path, SIZE_MAX), checksum);
+  }
+  EXPECT_EQ(unpack_count_, 1);
 }
 
 TEST_F(BundleCacheTest, RecoversFromCrashWhileUnpacking) {

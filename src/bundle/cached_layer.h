@@ -5,12 +5,14 @@
 //   size           The disk space of the layer, in bytes. Written before it is unpacked.
 //   files/         The entries.
 //   signature      That of files/ at its last verification.
+//   checksum       That of the files' bytes, once they have had the digests of the manifest.
 //   manifest       Written last.
 //
 // Invariants:
 // - Nothing under files/ is modified or deleted once `manifest` exists and the layer has a user.
 // - A directory is renamed before it is deleted, so a crash leaves no partial layer under its name.
-// - Nothing is fsynced, so `manifest` proves nothing after a power loss. Only verification does.
+// - Nothing is fsynced, so `manifest` proves nothing after a power loss or a failed write-back.
+// Only verification does.
 #pragma once
 
 #include <filesystem>
@@ -28,6 +30,7 @@ class CachedLayer {
   std::filesystem::path get_files_directory() const { return directory_ / "files"; }
   std::filesystem::path get_manifest_path() const { return directory_ / "manifest"; }
   std::filesystem::path get_signature_path() const { return directory_ / "signature"; }
+  std::filesystem::path get_checksum_path() const { return directory_ / "checksum"; }
   // Blocks until no other thread or process holds the lock.
   Result<FileDescriptor> lock_creation() const;
   // False once any user has discarded the directory.

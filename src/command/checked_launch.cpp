@@ -196,7 +196,7 @@ Result<LaunchFiles> run_checked_launch(Launch& launch, const ModelImage& image,
                                        const InterruptCheck& check_interrupt,
                                        const restart::LaunchRequest& request,
                                        const restart::FileInspector& inspector) {
-  RETURN_IF_ERROR(image.check_files());
+  RETURN_IF_ERROR(image.check_file_status());
   const Result<void> outcome =
       run_monitored_command(launch, model, check_interrupt, request.time_zone);
   RETURN_IF_ERROR(check_interrupt());

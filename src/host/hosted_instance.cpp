@@ -35,6 +35,7 @@ std::string format_declaration_hint(std::string_view name) {
 }
 
 int32_t HostedInstance::execute_call(const Message& call, const CallbackHandler& handle_callback) {
+  has_unchecked_call_ = true;
   if (call.kind == MessageKind::kCreate) {
     process_->start_timeout("create_timeout_s", image_.timeouts.create_timeout_s);
   } else {
@@ -61,6 +62,14 @@ int32_t HostedInstance::execute_call(const Message& call, const CallbackHandler&
   if (has_read_input) process_->get_transfer_buffer().release_pages();
   reply_ = message ? *std::move(message) : Message{MessageKind::kReturn, {kHostEndedStatus}};
   return reply_.get_int32(0);
+}
+
+Result<void> HostedInstance::check_files() {
+  Result<void> outcome = has_unchecked_call_ ? image_.check_files() : image_.check_file_status();
+  has_unchecked_call_ = !outcome;
+  // The host may keep what it has read, even if a later check finds the right bytes.
+  if (!outcome) process_->terminate("may have read a damaged file of its bundle");
+  return outcome;
 }
 
 std::span<double> HostedInstance::map_arrays(Message& call, int64_t input_count,

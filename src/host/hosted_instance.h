@@ -46,7 +46,7 @@ class HostedInstance final : public ProxyInstance {
                            const StepObserver& observe_state) override;
   Error describe_failure(std::string_view function_name, int32_t status) const override;
   bool has_ended() const override { return process_->has_ended(); }
-  Result<void> check_files() const override { return image_.check_files(); }
+  Result<void> check_files() override;
   void set_has_artificial_cost(bool has_cost) override { has_artificial_cost_ = has_cost; }
   void set_checks_arrays(bool checks_arrays, int64_t first_step_index) override {
     checks_arrays_ = checks_arrays;
@@ -77,6 +77,7 @@ class HostedInstance final : public ProxyInstance {
   bool checks_arrays_ = true;
   int64_t first_checked_step_index_ = 0;
   bool has_artificial_cost_ = false;
+  bool has_unchecked_call_ = true;
   PararealConfig config_{};  // Only input_store and its functions stay valid.
   Message reply_;            // The kReturn of the last call.
   PararealModelInfo info_{};

@@ -16,7 +16,7 @@ struct LoadedHost {
 };
 
 Result<LoadedHost> start_host(const ModelImage& image) {
-  RETURN_IF_ERROR(image.check_files());
+  RETURN_IF_ERROR(image.check_file_status());
   // Unlike the other failures to start, an invalid variable of the bundle recurs on every host.
   RETURN_IF_ERROR(choose_stack_size_bytes(image.variables));
   Result<std::unique_ptr<HostProcess>> process = HostProcess::start(image);

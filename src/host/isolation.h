@@ -33,7 +33,10 @@ struct ModelImage {
   // Of a Python model, as the model sees it.
   std::string interpreter{};
   pb::Isolation isolation = pb::ISOLATION_NAMESPACE;
-  // Fails if a file differs from the bundle's. Must be thread-safe.
+  // Both fail if a file differs from the bundle's, and must be thread-safe. The first precedes the
+  // model's start, and detects only writes. The second reads every byte, and follows whatever is
+  // computed for a result.
+  std::function<Result<void>()> check_file_status = [] { return Result<void>(); };
   std::function<Result<void>()> check_files = [] { return Result<void>(); };
   ModelTimeouts timeouts{};
 };

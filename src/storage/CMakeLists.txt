@@ -1,5 +1,4 @@
 parareal_add_component(storage DEPENDS parareal_protocol ${SQLITE_LIBRARY} Threads::Threads ${CMAKE_DL_LIBS})
-set_source_files_properties(checksum_avx2.cpp PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS "-mavx2;-O3")
 
 if(PARAREAL_BUILD_TESTS)
   # The wrappers also intercept SQLite's calls, since it is linked statically.

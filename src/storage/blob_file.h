@@ -9,9 +9,9 @@
 #include <optional>
 #include <span>
 
+#include "common/checksum.h"
 #include "common/digest.h"
 #include "common/file.h"
-#include "storage/checksum.h"
 
 namespace parareal {
 

@@ -25,13 +25,26 @@ constexpr int kMaxWorkerDeathCount = 3;
 enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
 using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
 
+// The time for which the worker hashes its bundle extends the timeout.
+void wait_for_timeout(const std::shared_ptr<asio::steady_timer>& timer, WorkerProcess& worker,
+                      std::chrono::seconds timeout) {
+  timer->async_wait([weak_timer = std::weak_ptr(timer), worker = worker.shared_from_this(),
+                     timeout](boost::system::error_code error) {
+    if (error) return;
+    const auto timer = weak_timer.lock();
+    if (const auto hash_time = worker->take_hash_time(); timer && hash_time.count() > 0) {
+      timer->expires_after(hash_time);
+      return wait_for_timeout(timer, *worker, timeout);
+    }
+    worker->terminate(fmt::format("did not answer within {} s", timeout.count()));
+  });
+}
+
 std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executor& executor,
                                                       WorkerProcess& worker,
                                                       std::chrono::seconds timeout) {
   auto timer = std::make_shared<asio::steady_timer>(executor, timeout);
-  timer->async_wait([worker = worker.shared_from_this(), timeout](boost::system::error_code error) {
-    if (!error) worker->terminate(fmt::format("did not answer within {} s", timeout.count()));
-  });
+  wait_for_timeout(timer, worker, timeout);
   return timer;
 }
 

@@ -108,9 +108,31 @@ class OutputSuppression {
 class WorkerServer {
  public:
   WorkerServer(std::filesystem::path bundle_cache_directory, DaemonChannel& channel)
-      : bundle_cache_directory_(std::move(bundle_cache_directory)), channel_(channel) {}
+      : bundle_cache_directory_(std::move(bundle_cache_directory)), channel_(channel) {
+    set_hash_observer([this](const std::function<void()>& hash_files) {
+      pb::WorkerResponse notice;
+      notice.set_is_hashing_bundle(true);
+      std::ignore = channel_.write_response(notice);  // The request's response would fail too.
+      gang_roles_.wait_for_input(hash_files);
+      notice.set_is_hashing_bundle(false);
+      std::ignore = channel_.write_response(notice);
+    });
+  }
 
+  // A damaged bundle can cause any error, which would then count against the model or the job.
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
+    Result<void> outcome = dispatch_request(request, response);
+    const pb::ModelSpecification& model = creation_request_.problem().model();
+    if (outcome || outcome.error().code == ErrorCode::kDataLoss || !model.has_bundle())
+      return outcome;
+    const Result<ModelImage> image =
+        load_model_image(model, bundle_cache_directory_, model.bundle().isolation());
+    const Result<void> files = image ? image->check_files() : Result<void>();
+    return !files && files.error().code == ErrorCode::kDataLoss ? files : outcome;
+  }
+
+ private:
+  Result<void> dispatch_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     if (request.has_create_model()) creation_request_ = request.create_model();
     if (has_command_model(creation_request_.problem()) && !request.has_pay_cost()) {
       return handle_command_request(creation_request_, bundle_cache_directory_, channel_, request,
@@ -152,7 +174,6 @@ class WorkerServer {
     return make_error(ErrorCode::kInvalidArgument, "the worker request is empty");
   }
 
- private:
   Result<const PararealModel*> load_model(const pb::ModelSpecification& model) const {
     if (model.has_bundle())
       return load_bundled_model(model, bundle_cache_directory_, model.bundle().isolation());

@@ -14,7 +14,7 @@ from support.model_builders import (
     compile_library,
     compile_slab_plugin,
 )
-from support.scenarios import assert_promise, known_issue, run_disabled_simulator_test
+from support.scenarios import assert_promise, known_issue
 from support.stores import configure_stores
 from support.zarr_results import open_zarr
 
@@ -73,12 +73,6 @@ def test_later_failure_withdraws_the_bound_of_a_delivered_continuation(
         lambda: open_zarr(url).attrs["error_bound"] == growth_model.NO_BOUND, 2
     )
     assert_promise(is_withdrawn, url)
-
-
-@known_issue("wrong-720")
-def test_large_layer_is_hashed_before_each_result() -> None:
-    test_name = "BundleCacheTest.DISABLED_ReadsLargeLayerBeforeEachResult"
-    run_disabled_simulator_test(test_name, "the corruption is missed", "bundle_test")
 
 
 @known_issue("promise-108")

@@ -1,5 +1,6 @@
 """A change to the unpacked files of a bundle in use never reaches a result."""
 
+import mmap
 import os
 import shutil
 
@@ -68,6 +69,26 @@ def test_run_completes_with_the_files_of_its_bundle(
     cluster.wait_for_slices(run_id, 1)
     damage_cache(tmp_path / "cache")
     assert fetch_values(cluster, run_id, tmp_path) == list(range(2, 25, 2))
+
+
+def test_change_that_keeps_a_file_s_times_reaches_no_result(
+    start_cluster, model_directory, environment, make_job, tmp_path
+):
+    """Like a disk's corruption, a write to a mapped page that is already dirty changes no time."""
+    write_model(model_directory, "model")
+    (model_directory / "padding").write_bytes(bytes(40_000_000))
+    declare_files(model_directory, paths=["flux.txt", "padding"])
+    cluster = start_cluster(3, "--heartbeat-interval-ms", 250, environment=environment)
+    job_path = make_job(**JOB)
+    cluster.run("plan", job_path)
+    (path,) = (tmp_path / "cache").rglob("flux.txt")
+    path.chmod(0o644)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"1"
+        run_id = cluster.submit(job_path)
+        cluster.wait_for_slices(run_id, 1)
+        mapping[:] = b"9"
+        assert fetch_values(cluster, run_id, tmp_path) == list(range(2, 25, 2))
 
 
 def test_local_command_writes_no_result(model_directory, environment, make_job, tmp_path):

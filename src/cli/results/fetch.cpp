@@ -173,6 +173,7 @@ Result<void> write_run(SavedResult& result, const StepSelection& selection, int 
   if (output.needs_states()) {
     RETURN_IF_ERROR(write_states(result, selection, slice_offset, thread_count, output));
   }
+  if (result.has_solvers()) RETURN_IF_ERROR(result.get_solvers().check_files());
   result.stop_solvers();
   return output.needs_diagnostics() ? write_diagnostics(result, thread_count, output)
                                     : Result<void>();

@@ -139,6 +139,7 @@ Result<void> SavedResult::regenerate_output(int slice_index, int64_t step_index,
   const int64_t end_step_index = get_end_step_index(job_.get_problem(), slice_index);
   RETURN_IF_ERROR(solvers_->advance_fine(state, step_index, end_step_index - step_index));
   if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};
+  RETURN_IF_ERROR(solvers_->check_files());
   return make_error(ErrorCode::kModelFailure,
                     "the model on this host does not reproduce the output of slice_index={} of run "
                     "{}, so the states within that slice cannot be regenerated here",

@@ -11,10 +11,15 @@ Result<void> SolverPool::advance_fine(std::span<double> state, int64_t first_ste
   RETURN_IF_ERROR(model);
   RETURN_IF_ERROR((*model)->advance_observed(/*gang=*/nullptr, state, first_step_index, step_count,
                                              observe_state));
-  RETURN_IF_ERROR((*model)->check_results());
+  RETURN_IF_ERROR((*model)->check_calls());
   const std::lock_guard lock(mutex_);
   idle_models_.push_back(*std::move(model));
   return {};
+}
+
+Result<void> SolverPool::check_files() {
+  const std::lock_guard lock(mutex_);
+  return idle_models_.empty() ? Result<void>() : idle_models_.back()->check_results();
 }
 
 Result<std::unique_ptr<ModelInstance>> SolverPool::acquire_model() {

@@ -20,6 +20,8 @@ class SolverPool {
   // Thread-safe. Creates an instance if none is idle, so an unused pool needs no memory.
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count,
                             const StepObserver& observe_state = nullptr);
+  // States of advance_fine count only after this, unless they have a certified digest. Thread-safe.
+  Result<void> check_files();
 
  private:
   Result<std::unique_ptr<ModelInstance>> acquire_model();

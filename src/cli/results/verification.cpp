@@ -45,11 +45,13 @@ Result<void> recompute_output(const SavedResult& result, int slice_index,
                          std::bind_front(&SolverPool::advance_fine, &result.get_solvers()));
   RETURN_IF_ERROR(diagnostics);
   if (compute_digest(state) != certificate.output().digest()) {
+    RETURN_IF_ERROR(result.get_solvers().check_files());
     return make_error(ErrorCode::kDataLoss,
                       "slice_index={}: the output is not the fine solve of the start state",
                       slice_index);
   }
   if (are_certified_diagnostics(certificate, *diagnostics)) return {};
+  RETURN_IF_ERROR(result.get_solvers().check_files());
   return make_error(
       ErrorCode::kDataLoss,
       "slice_index={}: the diagnostics are not those of the fine solve of the start state",

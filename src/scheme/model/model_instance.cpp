@@ -500,8 +500,13 @@ Result<double> ModelInstance::validate_work(double work, std::string_view functi
 }
 
 Result<void> ModelInstance::check_results() {
-  const std::optional<Error> fault = std::exchange(fault_, std::nullopt);
+  Result<void> outcome = check_calls();
   if (proxy_instance_) RETURN_IF_ERROR(proxy_instance_->check_files());
+  return outcome;
+}
+
+Result<void> ModelInstance::check_calls() {
+  const std::optional<Error> fault = std::exchange(fault_, std::nullopt);
   return fault ? *fault : Result<void>();
 }
 

@@ -103,6 +103,8 @@ class ModelInstance {
   // plug-in except PARAREAL_REJECTED or a failed read of an input, and if the plug-in's files have
   // changed.
   Result<void> check_results();
+  // The same without reading the files, for calls that a later check_results covers.
+  Result<void> check_calls();
   // Whether a plug-in's process has ended, so that all calls fail.
   bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }
   // Whether time can elapse in the report_work of later gangs. The default is false.

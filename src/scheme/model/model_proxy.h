@@ -28,7 +28,7 @@ class ProxyInstance {
   // Whether its process has ended, so that all calls fail.
   virtual bool has_ended() const = 0;
   // Fails if the model's files may have changed since its process started.
-  virtual Result<void> check_files() const = 0;
+  virtual Result<void> check_files() = 0;
   // Without it, the model need not wait for PararealGang::report_work.
   virtual void set_has_artificial_cost(bool has_cost) = 0;
   // Sets SchemeParameters.checks_model_arrays and first_checked_step_index, before `create`.

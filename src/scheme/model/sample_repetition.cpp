@@ -26,7 +26,7 @@ double compute_budget_s(const pb::Problem& problem, double step_time_s) {
 
 bool advance_state(ModelInstance& model, std::vector<double>& state, StepRange steps) {
   const Result<void> solved = model.advance_fine(state, steps.first_step_index, steps.step_count);
-  return model.check_results() && solved;
+  return model.check_calls() && solved;
 }
 
 }  // namespace
@@ -70,8 +70,10 @@ int64_t find_process_dependence(ModelInstance& model, const pb::Problem& problem
     std::ranges::copy(start_state, state.begin());
     for (size_t index = 0; index < calls.size(); ++index) {
       if (!advance_state(*instance, state, calls[index])) return abandon_test();
-      if (compute_digest(state) != digests[index])
-        return calls[index].first_step_index + calls[index].step_count - slice.first_step_index;
+      if (compute_digest(state) == digests[index]) continue;
+      // A damaged file is no evidence against the model.
+      if (!instance->check_results()) return abandon_test();
+      return calls[index].first_step_index + calls[index].step_count - slice.first_step_index;
     }
   }
   return 0;

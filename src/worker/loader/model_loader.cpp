@@ -10,6 +10,11 @@
 namespace parareal {
 namespace {
 
+HashObserver& get_hash_observer() {
+  static HashObserver observe_hash = [](const std::function<void()>& hash_files) { hash_files(); };
+  return observe_hash;
+}
+
 ModelImage make_model_image(const UnpackedBundle& bundle, pb::Isolation isolation) {
   const BundleSettings& settings = bundle.get_bundle().settings;
   ModelImage image{.name = settings.model_name,
@@ -19,16 +24,24 @@ ModelImage make_model_image(const UnpackedBundle& bundle, pb::Isolation isolatio
                    .interpreter = settings.python_path,
                    .isolation = isolation};
   // The copy of `bundle` also keeps its layers in the cache.
-  image.check_files = [bundle, isolation]() -> Result<void> {
-    if (isolation != pb::ISOLATION_NONE) return bundle.verify_unpacked_files();
-    const Result<void> outcome = bundle.verify_unisolated_files();
+  const auto verify_files = [bundle, isolation](TreeCheck check) -> Result<void> {
+    if (isolation != pb::ISOLATION_NONE) return bundle.verify_unpacked_files(check);
+    const Result<void> outcome = bundle.verify_unisolated_files(check);
     // Unlike a damaged blob, an installed file is not repaired, so the run must not wait for that.
     return outcome ? outcome : Error{ErrorCode::kModelFailure, outcome.error().message};
+  };
+  image.check_file_status = std::bind_front(verify_files, TreeCheck::kSignature);
+  image.check_files = [verify_files] {
+    Result<void> outcome;
+    get_hash_observer()([&] { outcome = verify_files(TreeCheck::kContent); });
+    return outcome;
   };
   return image;
 }
 
 }  // namespace
+
+void set_hash_observer(HashObserver observe_hash) { get_hash_observer() = std::move(observe_hash); }
 
 Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,
                                     const std::filesystem::path& cache_directory,

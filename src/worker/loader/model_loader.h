@@ -11,6 +11,11 @@
 
 namespace parareal {
 
+// Must call `hash_files`, which reads all files of a bundle. Its duration is not the model's.
+using HashObserver = std::function<void(const std::function<void()>& hash_files)>;
+// Applies to ModelImage::check_files of all images. Not thread-safe.
+void set_hash_observer(HashObserver observe_hash);
+
 // The bundle of `specification` must be unpacked in the BundleCache `cache_directory`. Both results
 // stay valid until the process exits. Thread-safe.
 Result<ModelImage> load_model_image(const pb::ModelSpecification& specification,

@@ -98,8 +98,9 @@ void WorkerProcess::call_after_creation(std::function<void()> callback) {
 void WorkerProcess::start_timeout(SuspendableTimer& timer, Seconds timeout,
                                   const std::string& reason) {
   take_input_wait_time();
+  take_hash_time();
   timer.start(timeout, [this, &timer, reason] {
-    const Seconds wait_time = take_input_wait_time();
+    const Seconds wait_time = take_input_wait_time() + take_hash_time();
     if (wait_time > Seconds::zero()) return start_timeout(timer, wait_time, reason);
     terminate(reason);
   });
@@ -146,6 +147,10 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
     if (response.launched_slice_count() > 0) {
       if (handle_launch_) handle_launch_(response.launched_slice_count());
+    } else if (response.has_is_hashing_bundle()) {
+      hash_time_ = take_hash_time();
+      hash_counted_until_.reset();
+      if (response.is_hashing_bundle()) hash_counted_until_ = std::chrono::steady_clock::now();
     } else if (!response.has_input_demand()) {
       dispatch_response(std::move(response));
     } else if (request_input_) {
@@ -207,6 +212,12 @@ std::chrono::steady_clock::duration WorkerProcess::take_input_wait_time() {
   const auto now = std::chrono::steady_clock::now();
   if (input_wait_) input_wait_time_ += now - std::exchange(input_wait_->counted_until, now);
   return std::exchange(input_wait_time_, {});
+}
+
+std::chrono::steady_clock::duration WorkerProcess::take_hash_time() {
+  const auto now = std::chrono::steady_clock::now();
+  if (hash_counted_until_) hash_time_ += now - std::exchange(*hash_counted_until_, now);
+  return std::exchange(hash_time_, {});
 }
 
 // Asio reuses the state of a closed descriptor, whose pending event then completes this wait early.

@@ -41,7 +41,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   // callback.
   void call_after_creation(std::function<void()> callback);
   // Terminates the worker with `reason` once `timer` has run for `timeout` plus the worker's waits
-  // for inputs. The caller cancels `timer` before it releases the worker.
+  // for inputs and its hashes of the bundle. The caller cancels `timer` before it releases the
+  // worker.
   void start_timeout(SuspendableTimer& timer, Seconds timeout, const std::string& reason);
   // For a request that takes a descriptor. If this fails, so does the request.
   void pass_descriptor(FileDescriptor descriptor);
@@ -69,6 +70,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   bool is_creating_model() const { return creation_callback_ != nullptr; }
   // As of the last response, when no input was mapped; 0 before the first.
   int64_t get_resident_size_bytes() const { return resident_size_bytes_; }
+  // The time for which the worker has hashed its bundle since the last call.
+  std::chrono::steady_clock::duration take_hash_time();
 
  private:
   struct InputWait {
@@ -111,6 +114,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::function<void(int slice_count)> handle_launch_;
   std::optional<InputWait> input_wait_;
   std::chrono::steady_clock::duration input_wait_time_{};
+  std::optional<std::chrono::steady_clock::time_point> hash_counted_until_;  // During a hash.
+  std::chrono::steady_clock::duration hash_time_{};
   BlobHandle provided_input_;
   std::string termination_reason_;
   ErrorCode exit_error_code_ = ErrorCode::kModelFailure;

@@ -1,4 +1,4 @@
-#include "storage/checksum_avx2.h"
+#include "common/checksum_avx2.h"
 
 // Gives every function internal linkage, so no AVX2 code reaches another translation unit.
 #define XXH_INLINE_ALL

@@ -1,6 +1,6 @@
-#include "storage/checksum.h"
+#include "common/checksum.h"
 
-#include "storage/checksum_avx2.h"
+#include "common/checksum_avx2.h"
 
 #define XXH_STATIC_LINKING_ONLY
 #define XXH_IMPLEMENTATION

@@ -10,7 +10,8 @@ struct XXH3_state_s;  // NOLINT(readability-identifier-naming)
 
 namespace parareal {
 
-// Held in memory only. Bytes whose checksum happens to be kUnknownChecksum are verified by digest.
+// Held only in memory and in caches. Bytes whose checksum happens to be kUnknownChecksum are
+// verified by digest.
 using Checksum = uint64_t;
 inline constexpr Checksum kUnknownChecksum = 0;
 
