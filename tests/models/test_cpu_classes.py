@@ -159,3 +159,12 @@ def test_problem_digest_does_not_depend_on_the_client_s_node(start_cluster, make
         job_path = make_job(model={"source": "slab.so"}, **keys)
         statuses = [cluster.make_client(index).read_json("submit", job_path) for index in range(2)]
         assert statuses[0]["problem_sha256"] == statuses[1]["problem_sha256"], keys
+
+
+def test_plan_of_several_classes_has_the_digests_of_the_submissions(
+    start_cluster, make_job, tmp_path
+):
+    cluster = start_mixed_cluster(start_cluster, tmp_path)
+    paths = [make_job(model={"source": "slab.so"}, cpu_class=f"class-{index}") for index in (0, 1)]
+    digests = [cluster.read_json("submit", path)["problem_sha256"] for path in paths]
+    assert [job["problem_sha256"] for job in cluster.read_json("plan", *paths)["jobs"]] == digests

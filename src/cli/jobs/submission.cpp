@@ -302,6 +302,29 @@ std::vector<int> find_uploading_jobs(std::span<const LoadedJob> jobs) {
   return indexes;
 }
 
+// One node has answered `body` with `plan`. A job that its submission would send to other nodes,
+// which have another CPU class, gets its problem from one of those.
+Result<void> replace_problems_of_other_nodes(ClusterClient& client, std::span<const LoadedJob> jobs,
+                                             json body, json& plan) {
+  const std::vector<std::string> urls = choose_validating_urls(client, jobs, /*node_index=*/0);
+  body.erase("jobs");
+  body.erase("deadline_at_ms");
+  std::mutex mutex;
+  const auto replace_problem = [&](int index) -> Result<void> {
+    const LoadedJob& job = jobs[index];
+    if (job.validating_urls.empty() || job.validating_urls == urls) return {};
+    json own_body = body;
+    own_body["jobs"].push_back(format_job(job.job));
+    const Result<json> own_plan = post_with_blobs(client, "/v1/plan?sample=0", own_body, {&job, 1});
+    if (!own_plan) return job.attribute_error(own_plan.error());
+    const std::lock_guard lock(mutex);
+    for (const char* key : {"problem_sha256", "scheme"})
+      plan.at("jobs").at(index)[key] = own_plan->at("jobs").at(0).at(key);
+    return {};
+  };
+  return run_in_parallel(static_cast<int>(jobs.size()), kSubmissionThreadCount, replace_problem);
+}
+
 }  // namespace
 
 std::string format_request_id(const std::string& batch_id, size_t job_index) {
@@ -312,13 +335,18 @@ Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs, j
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
   // The peers then copy the bundle from one node.
   if (jobs.front().packed_bundle) RETURN_IF_ERROR(validate_on_nodes(client, jobs, {0}));
-  if (const auto job = std::ranges::find_if(jobs, needs_temporary_data_set); job != jobs.end()) {
+  const auto job = std::ranges::find_if(jobs, needs_temporary_data_set);
+  if (job != jobs.end()) {
     print_warnings(job->source, {"the solvers are not timed, because `plan` stores no data set; "
                                  "use `parareal input import` first"});
-    return post_with_blobs(client, "/v1/plan?sample=0", body, jobs);
+  } else {
+    body["peer_serial_durations_s"] = sample_on_peers(client, jobs.front());
   }
-  body["peer_serial_durations_s"] = sample_on_peers(client, jobs.front());
-  return post_with_blobs(client, "/v1/plan", body, jobs);
+  Result<json> plan =
+      post_with_blobs(client, job != jobs.end() ? "/v1/plan?sample=0" : "/v1/plan", body, jobs);
+  RETURN_IF_ERROR(plan);
+  RETURN_IF_ERROR(replace_problems_of_other_nodes(client, jobs, std::move(body), *plan));
+  return plan;
 }
 
 void print_job_warnings(std::span<const LoadedJob> jobs, std::span<const json> answers) {
