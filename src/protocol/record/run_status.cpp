@@ -224,7 +224,9 @@ void describe_delivery(const Membership& membership, const pb::Register& value,
   if (status.deliver_to().empty()) return;
   pb::DeliveryProgress& delivery = *status.mutable_delivery();
   delivery = value.has_delivery() ? value.delivery() : value.delivered_prefix();
-  if (value.has_delivery()) return;
+  // A holder will reopen a short delivery.
+  if (value.has_delivery() && !has_short_delivery(value, status.accepted_count())) return;
+  delivery.clear_confirmed_at_ms();
   // A recovery may have left the run with fewer slices than its store.
   delivery.set_slice_count(std::min(delivery.slice_count(), status.accepted_count()));
   delivery.set_reported_slice_count(report.slice_count());
