@@ -6,18 +6,22 @@
 
 **Cause.** Since [wrong-431](wrong-431-failed-retry-leaves-source-certified.md), a continuation records a cancelled or failed predecessor too, and `AncestorReader` fails if it cannot read one. Up to 16 nodes, all records have the same holders.
 
-**Fix.** An outcome is final, and every storage node has it in its catalog, now with the code of a disproving failure. If an ancestor's record is unavailable, `RetryIndex::rules_out_disproof` follows its
+**Fix.** An outcome is final, and every storage node has it in its catalog, now with the code of a disproving failure. If an ancestor's record is unavailable, `RetryIndex::find_disproof` follows its
 predecessors, retry sources and ended retries there. The request succeeds if all have ended without such a failure. That covers the chains of 0.5.0 too.
 
-**Cost.** The request first waits for the record's refusal. A failed run's summary has one more field.
+If the catalog has a failure that disproves the continued slice's bound, the request gets its code, also if another ancestor is undecided. The holder of a run that failed under 0.5.0 adds the code
+to its summary, once. On 20 nodes with 8 down, the continuation of a contradicted run had `bounds_disproved_by`, whether this release or 0.5.0 had failed that run.
 
-**Tests.** `RetryIndexTest` and `tests/runs/test_unavailable_ancestor.py`.
+**Cost.** The request first waits for each record's refusal. A failed run's summary has one more field.
+
+**Tests.** `RetryIndexTest`, `DisproofInTheCatalogOverridesAnUndecidedAncestor`, `StoredFailureLacksItsCodeUntilItsUpdate` and `tests/runs/test_unavailable_ancestor.py`.
 
 ## What remains
 
 The ancestor is active in the catalog. In one history its silent holders are down. In another they are cut off, have failed it with `nondeterministic_model`, and have told a client so.
 The other nodes receive the same messages in both, so any bound that they report is a disproved one in the second. Reporting none would look like a disproof in the first. They answer 503.
 
-They also do if the catalog shows a disproof, which may not apply to the continued slice, or a failure that 0.5.0 decided, whose summary has no code. Neither was attempted.
+They also do if the run was submitted to 0.5.0, which listed no ancestors, and the unavailable one continues a run with `error_bound_contradicted`. That failure spares a bound of 0, and only the unavailable record
+says whether its run inherited one. Adding that bound to the stored summary would change its format. So would the outcome of a run whose release stored no index entry.
 
 `tests/known_issues/test_unavailable_predecessor.py` is expected to fail.

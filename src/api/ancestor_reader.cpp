@@ -1,5 +1,6 @@
 #include "api/ancestor_reader.h"
 
+#include <optional>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -14,6 +15,12 @@ struct AncestorReader::Search {
   Callback<pb::RunStatus> callback;
   std::vector<pb::UnfinishedAncestor> pending_ancestors{};
   std::set<std::tuple<std::string, bool, bool>> visited_keys{};
+  std::optional<Error> error{};  // Of an undecided ancestor, which another's disproof overrides.
+
+  void report_disproof(const std::string& code) {
+    run.set_disproving_failure_code(code);
+    callback(std::move(run));
+  }
 
   // `error_bound` is that of the slice through which the run rests on the owner of `ancestors`.
   void add_ancestors(const Ancestors& ancestors, double error_bound) {
@@ -49,6 +56,7 @@ void AncestorReader::continue_search(const std::shared_ptr<Search>& search) {
     return backend_.send_request(
         request, std::bind_front(&AncestorReader::handle_ancestor, this, search, ancestor));
   }
+  if (search->error) return search->callback(*search->error);
   search->callback(std::move(search->run));
 }
 
@@ -57,11 +65,12 @@ void AncestorReader::handle_ancestor(const std::shared_ptr<Search>& search,
                                      const pb::ClientResponse& response) {
   if (response.error_code() != 0 && !has_error(response, ErrorCode::kNotFound)) {
     pb::ClientRequest request;
-    request.mutable_confirm_bounds()->set_run_id(ancestor.run_id());
+    *request.mutable_confirm_bounds() = ancestor;
     const Error error{static_cast<ErrorCode>(response.error_code()), response.error_message()};
     return backend_.send_request(request, [this, search, error](const pb::ClientResponse& answer) {
-      if (answer.error_code() != 0) return search->callback(error);
-      continue_search(search);
+      if (answer.error_code() != 0) search->error = error;
+      const std::string& code = answer.disproving_failure_code();
+      code.empty() ? continue_search(search) : search->report_disproof(code);
     });
   }
   const pb::RunStatus& run = response.run();
@@ -70,10 +79,8 @@ void AncestorReader::handle_ancestor(const std::shared_ptr<Search>& search,
   // The request ID of a retry removes the cause of duplicate_run.
   const bool is_resolved =
       ancestor.is_retry_source() && code == make_duplicate_run_failure().code();
-  if (!is_resolved && disproves_bound(code, ancestor.error_bound())) {
-    search->run.set_disproving_failure_code(code);
-    return search->callback(std::move(search->run));
-  }
+  if (!is_resolved && disproves_bound(code, ancestor.error_bound()))
+    return search->report_disproof(code);
   if (run.state() == pb::RUN_STATE_COMPLETE)
     final_ancestors_[ancestor.run_id()] = run.unfinished_ancestors();
   search->add_ancestors(run.unfinished_ancestors(), ancestor.error_bound());

@@ -14,8 +14,8 @@ class AncestorReader {
   explicit AncestorReader(Backend& backend) : backend_(backend) {}
 
   // Sets disproving_failure_code if one of the run's unfinished_ancestors, or of theirs, has such a
-  // failure, also if that run is deleted. Fails if one of them cannot be read, unless the catalog
-  // rules such a failure out.
+  // failure, also if that run is deleted. Otherwise fails if neither its record nor the
+  // catalog shows the outcome of one of them.
   void add_ancestor_failure(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
 
  private:

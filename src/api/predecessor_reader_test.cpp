@@ -59,6 +59,21 @@ TEST_F(PredecessorReaderTest, FailureReachesTheEndOfAChainThroughARetry) {
   EXPECT_EQ(read_run("third").disproving_failure_code(), "");
 }
 
+TEST_F(PredecessorReaderTest, DisproofInTheCatalogOverridesAnUndecidedAncestor) {
+  pb::RunStatus& run = add_run("last", pb::RUN_STATE_COMPLETE, "failed");
+  run.add_unfinished_ancestors()->set_run_id("active");
+  backend_.answer_request = [](const pb::ClientRequest& request) {
+    pb::ClientResponse response;
+    if (request.confirm_bounds().run_id() == "failed") {
+      response.set_disproving_failure_code("nondeterministic_model");
+    } else {
+      response.set_error_code(static_cast<int>(ErrorCode::kUnavailable));
+    }
+    return response;
+  };
+  EXPECT_EQ(read_run("last").disproving_failure_code(), "nondeterministic_model");
+}
+
 TEST_F(PredecessorReaderTest, ListOfAChainReadsEachRunOnce) {
   constexpr int kRunCount = 300;
   const auto list = std::make_shared<pb::ClientResponse>();

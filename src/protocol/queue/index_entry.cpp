@@ -98,6 +98,11 @@ bool has_incomplete_index_entry(const pb::Register& value) {
          requirements.model_memory_bytes() == 0;
 }
 
+bool lacks_failure_code(const pb::RunSummary& summary) {
+  return summary.state() == pb::RUN_STATE_FAILED && summary.has_index_entry() &&
+         !summary.index_entry().has_disproving_failure_code();
+}
+
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry) {
   if (is_held(summary)) return "held";
   if (is_active(summary) &&

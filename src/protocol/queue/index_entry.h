@@ -27,6 +27,9 @@ std::string get_disproving_failure_code(const pb::Register& value);
 // Whether the requirements lack the job's memory_gib, as in an entry that format 5 stored.
 bool has_incomplete_index_entry(const pb::Register& value);
 
+// Whether the run has failed, and its entry has no disproving_failure_code, as in format 5.
+bool lacks_failure_code(const pb::RunSummary& summary);
+
 std::string_view get_state_name(const pb::RunSummary& summary, const pb::RunIndexEntry& entry);
 
 // Does not check RunFilter.states.

@@ -48,5 +48,16 @@ TEST(IndexEntryTest, StoredEntryWithoutTheMemoryIsIncompleteUntilItsUpdate) {
   EXPECT_FALSE(has_incomplete_index_entry(value));
 }
 
+TEST(IndexEntryTest, StoredFailureLacksItsCodeUntilItsUpdate) {
+  pb::Register value = make_register(0);
+  value.mutable_summary()->set_state(pb::RUN_STATE_FAILED);
+  EXPECT_TRUE(lacks_failure_code(value.summary()));
+  update_index_entry(value);
+  EXPECT_FALSE(lacks_failure_code(value.summary()));
+  value.mutable_summary()->set_is_deleted(true);
+  update_index_entry(value);
+  EXPECT_FALSE(lacks_failure_code(value.summary()));
+}
+
 }  // namespace
 }  // namespace parareal

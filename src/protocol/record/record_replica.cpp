@@ -525,8 +525,9 @@ bool RecordReplica::awaits_lost_part() const {
 }
 
 bool RecordReplica::is_summary_outdated(const pb::Register& value) const {
-  return is_active(value.summary()) && (value.summary().awaits_lost_part() != awaits_lost_part() ||
-                                        has_incomplete_index_entry(value));
+  if (!is_active(value.summary())) return lacks_failure_code(value.summary());
+  return value.summary().awaits_lost_part() != awaits_lost_part() ||
+         has_incomplete_index_entry(value);
 }
 
 int RecordReplica::count_recomputation_slots() const {

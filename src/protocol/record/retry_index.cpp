@@ -7,9 +7,17 @@
 
 #include "common/run_id.h"
 #include "protocol/core/failure.h"
+#include "protocol/queue/index_entry.h"
 #include "scheme/certificate/disproof.h"
 
 namespace parareal {
+namespace {
+
+bool has_indexed_outcome(const pb::RunSummary& summary) {
+  return !is_active(summary) && summary.has_index_entry() && !lacks_failure_code(summary);
+}
+
+}  // namespace
 
 RetryIndex::RetryIndex(Catalog& catalog) : catalog_(catalog) {
   for (const auto& [run_id, summary] : catalog.get_table().get_entries()) add_summary(summary);
@@ -93,31 +101,57 @@ std::string RetryIndex::find_retry_failure_code(const std::string& run_id) const
   return result;
 }
 
-bool RetryIndex::rules_out_disproof(const std::string& run_id) const {
-  std::vector<std::string> pending_ids = {run_id};
-  std::set<std::string> visited_ids = {""};
-  while (!pending_ids.empty()) {
-    const auto [id, is_new] = visited_ids.insert(std::move(pending_ids.back()));
-    pending_ids.pop_back();
-    if (!is_new) continue;
-    const pb::RunSummary* summary = catalog_.find(*id);
-    if (summary == nullptr || !summary->disproving_failure_code().empty()) return false;
-    if (summary->is_deleted() && !find_retry_failure_code(*id).empty()) return false;
-    if (summary->is_deleted()) continue;
-    if (is_active(*summary) || !summary->has_index_entry()) return false;
-    const pb::RunIndexEntry& entry = summary->index_entry();
-    pending_ids.push_back(entry.predecessor_run_id());
-    if (summary->state() == pb::RUN_STATE_COMPLETE) continue;
-    if ((summary->state() == pb::RUN_STATE_FAILED && !entry.has_disproving_failure_code()) ||
-        !entry.disproving_failure_code().empty() ||
-        !entry.retry_source().disproving_failure_code().empty()) {
-      return false;
+std::optional<std::string> RetryIndex::find_disproof(const pb::UnfinishedAncestor& ancestor) const {
+  struct Link {
+    std::string run_id;
+    bool is_retry_source;
+    // Of the slice on which the bounds rest. Absent if they may not rest on this run.
+    std::optional<double> min_error_bound;
+    auto operator<=>(const Link&) const = default;
+  };
+  std::vector<Link> pending_links = {
+      {ancestor.run_id(), ancestor.is_retry_source(), ancestor.error_bound()}};
+  std::set<Link> visited_links;
+  bool is_decided = true;
+  while (!pending_links.empty()) {
+    const auto [link, is_new] = visited_links.insert(std::move(pending_links.back()));
+    pending_links.pop_back();
+    if (!is_new || link->run_id.empty()) continue;
+    const pb::RunSummary* summary = catalog_.find(link->run_id);
+    if (summary == nullptr || (!summary->is_deleted() && !has_indexed_outcome(*summary))) {
+      is_decided = false;
+      continue;
     }
-    pending_ids.push_back(entry.retry_source().run_id());
-    std::ranges::copy(list_ended_retries(*id, entry.retry_source()),
-                      std::back_inserter(pending_ids));
+    for (const std::string& code : list_failure_codes(*summary)) {
+      if (!disproves_bound(code, ancestor.error_bound()) ||
+          (link->is_retry_source && code == make_duplicate_run_failure().code())) {
+        continue;
+      }
+      if (link->min_error_bound && disproves_bound(code, *link->min_error_bound)) return code;
+      is_decided = false;
+    }
+    if (summary->is_deleted()) continue;
+    // The catalog lacks a run's inherited bound, which is at most that of any of its slices.
+    const pb::RunIndexEntry& entry = summary->index_entry();
+    pending_links.push_back({entry.predecessor_run_id(), /*is_retry_source=*/false,
+                             link->min_error_bound ? std::optional(0.0) : std::nullopt});
+    if (summary->state() == pb::RUN_STATE_COMPLETE) continue;
+    const pb::RetrySource& source = entry.retry_source();
+    pending_links.push_back(
+        {source.run_id(), /*is_retry_source=*/true,
+         source.reused_slice_count() > 0 ? link->min_error_bound : std::nullopt});
+    for (const std::string& retry_id : list_ended_retries(link->run_id, source))
+      pending_links.push_back({retry_id, /*is_retry_source=*/true, link->min_error_bound});
   }
-  return true;
+  return is_decided ? std::optional(std::string()) : std::nullopt;
+}
+
+std::vector<std::string> RetryIndex::list_failure_codes(const pb::RunSummary& summary) const {
+  if (summary.is_deleted())
+    return {summary.disproving_failure_code(), find_retry_failure_code(summary.run_id())};
+  if (summary.state() == pb::RUN_STATE_COMPLETE) return {};
+  const pb::RunIndexEntry& entry = summary.index_entry();
+  return {entry.disproving_failure_code(), entry.retry_source().disproving_failure_code()};
 }
 
 }  // namespace parareal

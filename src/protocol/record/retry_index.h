@@ -3,8 +3,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "protocol/client.pb.h"
 #include "protocol/membership/catalog.h"
@@ -18,10 +20,10 @@ class RetryIndex {
 
   // Unless the run is complete, adds those of it and of its own source to its unfinished_ancestors.
   void add_ended_retries(pb::RunStatus& run) const;
-  // Whether the catalog shows that the run, and each one on which its bounds may rest, has ended
-  // without a disproving failure. An outcome is final, so an outdated catalog can only miss a
-  // retry.
-  bool rules_out_disproof(const std::string& run_id) const;
+  // Returns the code of a failure that disproves the ancestor's bound, "" if that run and each one
+  // on which its bounds may rest have ended without one, or nothing if the catalog does not decide
+  // that. An outcome is final, so an outdated catalog can only miss a retry.
+  std::optional<std::string> find_disproof(const pb::UnfinishedAncestor& ancestor) const;
   // The failure of a retry that disproves the slices of a deleted, incomplete run, or "".
   std::string find_retry_failure_code(const std::string& run_id) const;
 
@@ -31,6 +33,8 @@ class RetryIndex {
   // Of the run, of `source`, which is its own source, and of the earlier ones. May include the run.
   std::set<std::string> list_ended_retries(const std::string& run_id,
                                            const pb::RetrySource& source) const;
+  // Those that may disprove the slices of an ended run. Any may be empty.
+  std::vector<std::string> list_failure_codes(const pb::RunSummary& summary) const;
   void add_summary(const pb::RunSummary& summary);
 
   const Catalog& catalog_;

@@ -38,9 +38,13 @@ class RetryIndexTest : public testing::Test {
     update_index_entry(value);
     test_.context.catalog.merge(value.summary(), /*is_rumor=*/false);
   }
-  bool rules_out_disproof(const std::string& name) const {
-    return retries_.rules_out_disproof(compute_run_id(name));
+  std::optional<std::string> find_disproof(const std::string& name, double error_bound) const {
+    pb::UnfinishedAncestor ancestor;
+    ancestor.set_run_id(compute_run_id(name));
+    ancestor.set_error_bound(error_bound);
+    return retries_.find_disproof(ancestor);
   }
+  bool rules_out_disproof(const std::string& name) const { return find_disproof(name, 1) == ""; }
 
   TestCluster test_{1, 1};
   RetryIndex retries_{test_.context.catalog};
@@ -63,6 +67,25 @@ TEST_F(RetryIndexTest, OnlyAKnownHarmlessOutcomeRulesOutADisproof) {
     publish_run(make_run("after " + name, pb::RUN_STATE_COMPLETE, "", name));
     EXPECT_FALSE(rules_out_disproof("after " + name)) << name;
   }
+}
+
+TEST_F(RetryIndexTest, CatalogDecidesWhetherADisproofAppliesToABound) {
+  publish_run(make_run("random", pb::RUN_STATE_FAILED, "nondeterministic_model"));
+  publish_run(make_run("growing", pb::RUN_STATE_FAILED, "error_bound_contradicted"));
+  publish_run(make_run("source", pb::RUN_STATE_CANCELLED));
+  publish_run(make_retry("retry", "error_bound_contradicted", "source"));
+  publish_run(make_retry("duplicate", "duplicate_run", "source"));
+  for (const std::string name : {"random", "growing"})
+    publish_run(make_run("after " + name, pb::RUN_STATE_CANCELLED, "", name));
+  for (const char* name : {"random", "after random"})
+    EXPECT_EQ(find_disproof(name, 0), "nondeterministic_model") << name;
+  for (const char* name : {"growing", "after growing", "source"})
+    EXPECT_EQ(find_disproof(name, 0), "") << name;
+  for (const char* name : {"growing", "source"})
+    EXPECT_EQ(find_disproof(name, 1e-9), "error_bound_contradicted") << name;
+  EXPECT_EQ(find_disproof("duplicate", 0), "duplicate_run");
+  // That run may have inherited a bound of 0.
+  EXPECT_EQ(find_disproof("after growing", 1e-9), std::nullopt);
 }
 
 TEST_F(RetryIndexTest, RetryOfARetryRestsOnTheOtherRetriesOfTheFirstSource) {

@@ -163,7 +163,11 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return confirm_registered_model(context_, request.confirm_registered_model(),
                                       std::move(handler));
     case pb::ClientRequest::kConfirmBounds:
-      if (retries_.rules_out_disproof(request.confirm_bounds().run_id())) return handler({});
+      if (const auto code = retries_.find_disproof(request.confirm_bounds())) {
+        pb::ClientResponse response;
+        response.set_disproving_failure_code(*code);
+        return handler(std::move(response));
+      }
       return handler(make_error_response(make_error(ErrorCode::kUnavailable,
                                                     "the bounds of run_id={} need its record",
                                                     request.confirm_bounds().run_id())));
@@ -364,7 +368,7 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   if (!request->may_replay()) {
     loss_description += "it is an input of the job";
   } else if (awaits_model(context_.membership, run.job().problem())) {
-    loss_description += fmt::format("the run needs `parareal model attach {} PATH`", run.run_id());
+    loss_description += fmt::format("{} {} PATH`", kMissingModelDescription, run.run_id());
   } else if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
     loss_description += failure->message();
   } else {
