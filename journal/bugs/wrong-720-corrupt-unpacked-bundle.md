@@ -4,23 +4,36 @@
 
 **Symptom.** One bit of a command model's table changed on a node's disk, and its page was evicted. The run completed with 26,000 for 20,000 and a bound of 0, and later runs used that layer too.
 
-**Cause.** A layer was hashed once in a process's life. Later checks compared only inodes, sizes and times, which such a change keeps.
+**Cause.** A layer was hashed once in a process's life. Later checks compared only inodes, sizes and times, which such a change keeps. A first fix hashed it periodically, which left short solves uncovered.
 
-**Fix.** A check hashes the layer again once 50 times the duration of that has passed: 50 s for each GB, and 0.5 s for 1,000 files. So each solve that takes longer is followed by a hash, and a model layer of a few
-files is hashed before nearly every result. A worker that finds damage removes the layer's signature, which makes its node hash and replace the layer.
+**Fix.** Nothing that a model computes counts until a pass over both layers, begun after the computation, has matched. That also covers a failed write-back, so layers need no fsync.
 
-**Cost.** At most 2% of a worker's time, if the hash is no more than ten times slower than 1 GB/s.
+- The pass compares an XXH3 checksum, which the cache records when it checks the digests. Only a difference computes the digests, to name the file.
+- No pass precedes a solve, or follows a task that has not called the model. Threads share one. `serial` and `fetch` make one before they publish their result, and the repetitions of a sample one only if they differ.
+- A pass extends a node's solve, creation and validation timeouts. In a gang it counts as a wait, so no member appears slow.
+- A host that may have read damage is ended. A worker's other errors are replaced by the damage, which is a local failure, and the node replaces the layer.
 
-**Still open** for solves that are shorter than that period, until its end.
+**Cost.** A check of Python with NumPy (136 MB, 3,191 entries) takes 30 to 37 ms of CPU time instead of 7, and would take 123 with SHA-256. One of 930 MB in 28,588 entries takes 0.29 to 0.39 s
+instead of 0.10, and would take 1.2. Unpacking has one more pass of SHA-256. A layer that exceeds the page cache is read from the disk after each solve.
+
+These are the times from submission to completion, in seconds, measured alternately on 20 cores with a load average of 50 to 100:
+
+| Run | Before | After |
+|---|---|---|
+| 32 trivial Python slices, 2 nodes | 5.4, 2.4, 2.1 | 3.0, 2.2, 3.1 |
+| The same with the layer of 930 MB | 12.6, 7.1, 5.7 | 26.4, 16.8, 17.3 |
+| The decay example, windowed, 16 slices | 6.3, 7.3, 11.4 | 8.5, 11.1, 9.6 |
+| The reaction example in a gang on 4 nodes, with that layer | 44.7, 16.7, 23.5 | 26.8, 43.6, 26.0 |
+| 8 trivial command slices with a file of 500 MB | 9.2, 13.1, 13.4 | 13.4, 15.8, 23.4 |
+
+None of the runs after the fix had a hedge or a failed gang, since a task's deadline follows from durations that include the pass.
 
 | Option | Why not |
 |---|---|
-| Hash at every check | Built and measured with `run --nodes 2`, twice each. 32 trivial Python slices took 7.7 and 9.2 s instead of 3.6 and 4.1 s. 8 trivial command slices with a file of 500 MB took 20 s instead of 4.0 and 5.3 s. It ends the bug, but was not kept: its effect on hedges, gangs and timeouts with layers of several GB is untested. |
-| Hash once before a slice is saved, on each node that contributed to it | That would bound the cost, and is the fix to try. It needs a new step of the protocol, and was not built. |
-| Hash only if the device has read since | Any blob or other program makes it read, and NFS, overlayfs and Btrfs have no such counter. |
+| Hash only if the device has read since | After a failed write-back, ext4 can return zeros without a read. NFS and overlayfs have no such counter. |
 | Hash only if the model has read from the disk | Another worker may have read the damaged page into the cache. |
-| `syncfs` after unpacking, for the form of a failed write-back | It waits for all other writes to that file system, before each new model. It was not built. |
+| Hash once before a slice is saved | Other nodes' coarse solves also decide its bits, so it needs a new step of the protocol. |
 
-A file system with data checksums, such as Btrfs or ZFS, fails the read instead.
+As for blobs, the check assumes that a disk which has returned wrong bytes returns them again, and that the model reads through the page cache.
 
-**Tests.** `BundleCacheTest.ReplacesLayerThatChangesWithoutItsSignature`, and `test_large_layer_is_hashed_before_each_result`, which is expected to fail.
+**Tests.** `BundleCacheTest.ReadsLargeLayerBeforeEachResult` and `test_change_that_keeps_a_file_s_times_reaches_no_result`.
