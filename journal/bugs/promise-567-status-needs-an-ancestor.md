@@ -21,7 +21,8 @@ to its summary, once. On 20 nodes with 8 down, the continuation of a contradicte
 The ancestor is active in the catalog. In one history its silent holders are down. In another they are cut off, have failed it with `nondeterministic_model`, and have told a client so.
 The other nodes receive the same messages in both, so any bound that they report is a disproved one in the second. Reporting none would look like a disproof in the first. They answer 503.
 
-They also do if the run was submitted to 0.5.0, which listed no ancestors, and the unavailable one continues a run with `error_bound_contradicted`. That failure spares a bound of 0, and only the unavailable record
-says whether its run inherited one. Adding that bound to the stored summary would change its format. So would the outcome of a run whose release stored no index entry.
+They also do if the unavailable ancestor has ended, but itself continues an active run, or has a positive bound and continues a run with `error_bound_contradicted` whose disproof the requested run's own list does not show.
+Only the unavailable record says which bound that ancestor inherited, and whether it listed its own ancestors. Adding either to the summary would change a stored format.
+An ancestor whose release stored no index entry is undecided too.
 
 `tests/known_issues/test_unavailable_predecessor.py` is expected to fail.
