@@ -6,10 +6,14 @@
 
 **Cause.** In one comparison, those files equal the ones of a model that repeats its record of that time wrongly.
 
-**Fix.** No rule looks at the value any more. If the outcome of a comparison depends on whether the coordinate is a time, `compare_chain_outputs` launches steps that neither start nor end at the restart.
-Such a launch cannot write a record of the restart's time, so the coordinate is a constant if it begins with that value too. This also ends [wrong-900](wrong-900-first-record-at-time-0-or-1.md).
+**Fix.** If the outcome of a comparison depends on whether the coordinate is a time, `compare_chain_outputs` launches steps that end before the first compared launch can have computed a record.
+The coordinate is a constant if that launch writes it too.
 
-**Cost.** One more launch for each restart of such a model, which `work_ratio` does not count, so that stored runs keep their certificates. A run of two slices whose model can neither pass the run's end
-nor stop inside a slice has no third launch. It fails, and the error names `launch_dependent_variables`.
+**What failed.** A rule without any look at the value, by a launch after the compared steps, passed a wrong record (wrong-1112) and refused valid models (hang-1113).
 
-**Test.** `tests/models/test_record_coordinates.py`. It replaces two expected failures that had one model with opposite verdicts, apart from the value.
+**Cost.** One more launch for each restart of such a model, which `work_ratio` does not count, so that stored runs keep their certificates.
+
+**Still open** if the cold start writes no snapshot, or the model cannot stop inside its first slice. Then only a later launch, or a short one from a restart, has that value.
+The model of wrong-1112 writes it in those too, so they are no evidence. The refusal names `launch_dependent_variables`.
+
+**Test.** `tests/models/test_record_coordinates.py`, and the expected failure in `tests/known_issues/test_ambiguous_restarts.py`.

@@ -4,7 +4,9 @@
 
 **Cause.** The fix of wrong-782 exempted all coordinates up to 1, and so all negative times.
 
-**Fix.** No value is exempt. A further launch shows whether the coordinate is a time: see [hang-901](hang-901-start-snapshot-with-a-constant-time.md), which has the cost.
-A first fix had exempted only 0, 1 and fill values, and so missed a restart after one year.
+**Fix.** Only 0, 1 and fill values count as constants, and not if the launch of the following slice lacks that value. That launch is made only if the outcome depends on it, and does not count as work.
 
-**Test.** `test_wrong_repetition_of_the_only_record_before_a_restart_is_refused`, `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart`.
+**Still open** if that launch passes the run's end, and fails or writes no such record, or if it repeats the stale time as in wrong-1112. Take a run of two slices whose model can launch only whole slices within it.
+All its launches equal those of a right model that writes its start state at time 0, which is far more common. Refusing both was tried, and failed jobs of 0.5.0 (hang-1113).
+
+**Test.** `test_wrong_repetition_of_the_only_record_before_a_restart_is_refused`, `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart`, and the expected failure in `tests/known_issues/test_ambiguous_restarts.py`.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
-#include <map>
+#include <regex>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +15,10 @@ namespace {
 
 uint64_t compute_mask_key(const std::string& name) {
   return compute_evidence_key(mask_numbers(name));
+}
+
+bool has_number(const std::string& name, int64_t number) {
+  return std::regex_search(name, std::regex(fmt::format("(^|[^0-9])0*{}([^0-9]|$)", number)));
 }
 
 std::vector<LaunchFile> list_written_files(std::span<const LaunchFile> state) {
@@ -96,28 +100,17 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
 Result<bool> ignores_older_files(const SplitCheckContext& context, int64_t start_step,
                                  int64_t end_step, const LaunchFiles& previous,
                                  const LaunchFiles& files) {
-  // One launch may write restart_9 and restart_10, and the former sorts last.
-  std::map<uint64_t, size_t> max_name_sizes;
   for (const auto& [name, is_carried] : files.start_files) {
-    size_t& max_size = max_name_sizes[compute_mask_key(name)];
-    if (!is_carried) max_size = std::max(max_size, name.size());
+    if (!is_carried && files.newest_start_file_count > 1 && !has_number(name, start_step))
+      return false;
   }
-  const auto is_older = [&](const std::string& name) {
-    const auto entry = files.start_files.find(name);
-    return entry != files.start_files.end() &&
-           (entry->second || name.size() < max_name_sizes.at(compute_mask_key(name)));
-  };
-  for (const int direction : {1, -1}) {
-    const Result<LaunchFiles> others =
-        context.run_launch(start_step, end_step, &previous, "",
-                           {.is_omitted = is_older, .is_probe = true, .time_direction = direction});
-    RETURN_IF_ERROR(others);
-    Result<bool> is_equal = has_equal_written_files(context, files, *others);
-    remove_files(*others);
-    if (!is_equal || !*is_equal) return is_equal;
-    if (files.newest_start_file_count < 2) break;
-  }
-  return true;
+  const RepeatedLaunch launch{context, start_step, end_step, files, &previous};
+  const Result<LaunchFiles> others =
+      launch.run_without({.carried_keys = select_all_start_files(files).carried_keys});
+  RETURN_IF_ERROR(others);
+  Result<bool> is_equal = has_equal_written_files(context, files, *others);
+  remove_files(*others);
+  return is_equal;
 }
 
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,

@@ -24,9 +24,9 @@ bool has_carried_files(std::span<const LaunchFile> state);
 Result<bool> has_equal_written_files(const SplitCheckContext& context, const LaunchFiles& files,
                                      const LaunchFiles& others);
 
-// Whether the launch that has written `files` from the state of `previous` writes the same without
-// the carried files and those with shorter numbers than another of their series, and with either
-// order of the remaining files' times. Fails if such a launch does.
+// Whether the launch that has written `files` from the state of `previous` is shown to use no file
+// of an earlier step: `previous` has written one file, or only files that are named after
+// `start_step`, and the launch writes the same without the others. Fails if that launch does.
 Result<bool> ignores_older_files(const SplitCheckContext& context, int64_t start_step,
                                  int64_t end_step, const LaunchFiles& previous,
                                  const LaunchFiles& files);

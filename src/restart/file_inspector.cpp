@@ -22,7 +22,7 @@ void encode_files(std::span<const LaunchFile> files, EncodedFiles& encoded_files
     encoded.mutable_patterns()->Assign(file.patterns.begin(), file.patterns.end());
     encoded.set_kind(file.kind);
     encoded.set_start_step(file.start_step);
-    encoded.set_has_constant_coordinate(file.has_constant_coordinate);
+    encoded.set_coordinate_role(static_cast<int>(file.coordinate_role));
     encoded.set_is_carried(file.is_carried);
     encoded.set_converts_hdf5(file.converts_hdf5);
     encoded.set_drops_hdf5_objects(file.drops_hdf5_objects);
@@ -45,7 +45,7 @@ std::vector<LaunchFile> decode_files(const EncodedFiles& encoded_files) {
                    .patterns = {encoded.patterns().begin(), encoded.patterns().end()},
                    .kind = encoded.kind(),
                    .start_step = encoded.start_step(),
-                   .has_constant_coordinate = encoded.has_constant_coordinate(),
+                   .coordinate_role = static_cast<CoordinateRole>(encoded.coordinate_role()),
                    .is_carried = encoded.is_carried(),
                    .converts_hdf5 = encoded.converts_hdf5(),
                    .drops_hdf5_objects = encoded.drops_hdf5_objects(),

@@ -1,7 +1,6 @@
 #include "restart/launch_chain.h"
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
 #include "restart/carried_files.h"
@@ -57,33 +56,79 @@ Result<void> check_repeatability(const SplitCheckContext& context, const LaunchC
   return {};
 }
 
-// Launches that neither start nor end at a restart of `chain`, and so write no record of its time.
-// A model that can run the first needs no other.
-std::vector<LaunchChain> plan_coordinate_probes(const SplitCheckOptions& options,
-                                                const LaunchChain& chain) {
-  const std::vector<int64_t>& steps = chain.steps;
-  const int64_t multiple = options.step_multiple;
-  std::vector<LaunchChain> probes{
-      {{steps.back(), steps.back() + steps[1] - steps[0]}, "", &chain.launches.back()}};
-  if (options.boundary_steps[1] <= steps[0])
-    probes.push_back({{options.boundary_steps[0], options.boundary_steps[1]}, ""});
-  if (steps[0] + multiple < steps[1])
-    probes.push_back({{steps[0], steps[0] + multiple}, "", chain.start});
-  return probes;
+// Which of these launches run may vary, so they do not count as work.
+Result<LaunchFiles> run_coordinate_probe(const SplitCheckContext& context, int64_t start_step,
+                                         int64_t end_step, const LaunchFiles* previous) {
+  context.launched_step_count -= end_step - start_step;
+  return context.run_launch(start_step, end_step, previous, "", {.is_probe = true});
 }
 
-// Sets has_constant_coordinate of each of `outputs` whose first value one of `others` repeats.
-void mark_constant_coordinates(std::span<const LaunchFile> others, std::span<LaunchFile> outputs) {
-  std::set<std::pair<std::string, double>> kind_times;
-  for (const LaunchFile& file : others) {
-    const RecordSummary& record = file.content.first_record;
-    if (!record.digest.empty() && !std::isnan(record.time))
-      kind_times.emplace(file.kind, record.time);
+bool has_records_of_kind(const LaunchFile& file, const std::string& kind) {
+  return file.kind == kind && !file.content.first_record.digest.empty();
+}
+
+// A coordinate is a constant if a launch writes it that ends before the chain's first launch has
+// computed a record: the run's first slice, or else a short launch from the same start. A later
+// launch would not show that, since a restart may repeat the time of the latest record.
+Result<void> mark_constant_coordinates(const SplitCheckContext& context, const LaunchChain& chain,
+                                       std::span<LaunchFile> outputs) {
+  const std::vector<int64_t>& boundaries = context.options.boundary_steps;
+  const bool has_earlier_slice = boundaries[1] <= chain.steps[0];
+  std::set<int64_t> end_steps;
+  for (const int64_t step_count : {int64_t{1}, context.options.step_multiple}) {
+    if (chain.steps[0] + 2 * step_count <= chain.steps[1])
+      end_steps.insert(chain.steps[0] + step_count);
   }
+  if (has_earlier_slice) end_steps = {boundaries[1]};
+  for (const int64_t end_step : end_steps) {
+    const Result<LaunchFiles> probe =
+        has_earlier_slice ? run_coordinate_probe(context, boundaries[0], end_step, nullptr)
+                          : run_coordinate_probe(context, chain.steps[0], end_step, chain.start);
+    if (!probe && is_probe_failure(probe.error())) continue;
+    RETURN_IF_ERROR(probe);
+    // The model may round a launch up to whole periods.
+    const Result<bool> is_rounded = context.is_identical(probe->state, chain.launches[0].state);
+    remove_files(*probe);
+    RETURN_IF_ERROR(is_rounded);
+    if (*is_rounded && !has_earlier_slice) continue;
+    for (LaunchFile& file : outputs) {
+      const auto has_same_times = [&](const LaunchFile& other) {
+        return has_records_of_kind(other, file.kind) &&
+               other.content.first_record.time == file.content.first_record.time &&
+               other.content.last_record.time == file.content.last_record.time;
+      };
+      if (std::ranges::any_of(probe->outputs, has_same_times))
+        file.coordinate_role = CoordinateRole::kConstant;
+    }
+    break;
+  }
+  return {};
+}
+
+// A coordinate is a time if the launch after the chain does not begin with it. Past the run's end,
+// where the model may lack inputs, that launch must begin with another value.
+Result<void> mark_time_coordinates(const SplitCheckContext& context, const LaunchChain& chain,
+                                   std::span<LaunchFile> outputs) {
+  const std::vector<int64_t>& boundaries = context.options.boundary_steps;
+  const int64_t start_step = chain.steps.back();
+  const auto boundary = std::ranges::upper_bound(boundaries, start_step);
+  const bool is_in_run = boundary != boundaries.end();
+  const Result<LaunchFiles> probe = run_coordinate_probe(
+      context, start_step, is_in_run ? *boundary : start_step + chain.steps[1] - chain.steps[0],
+      &chain.launches.back());
+  if (!probe) return is_probe_failure(probe.error()) ? Result<void>() : probe.error();
+  remove_files(*probe);
   for (LaunchFile& file : outputs) {
-    const double time = file.content.first_record.time;
-    file.has_constant_coordinate |= !std::isnan(time) && kind_times.contains({file.kind, time});
+    bool has_kind = false;
+    bool has_time = false;
+    for (const LaunchFile& other : probe->outputs) {
+      if (!has_records_of_kind(other, file.kind)) continue;
+      has_kind = true;
+      has_time |= other.content.first_record.time == file.content.first_record.time;
+    }
+    if (!has_time && (is_in_run || has_kind)) file.coordinate_role = CoordinateRole::kTime;
   }
+  return {};
 }
 
 // Returns the refusal of a difference in the values, or an empty string.
@@ -170,40 +215,25 @@ Result<void> check_repeated_launch(const SplitCheckContext& context, const Launc
 
 Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
                                           const LaunchChain& split, const LaunchFiles& whole) {
-  const auto compare_outputs = [&](std::span<const LaunchFile> files) {
-    return context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, files, whole.outputs);
-  };
-  Result<std::string> difference = compare_outputs(split.outputs);
-  if (!difference || difference->empty()) return difference;
   std::vector<LaunchFile> outputs = split.outputs;
-  for (LaunchFile& file : outputs) file.has_constant_coordinate = true;
-  if (Result<std::string> other = compare_outputs(outputs); !other || !other->empty()) return other;
+  const auto compare_outputs = [&] {
+    return context.compare_files(Request::OPERATION_COMPARE_OUTPUTS, outputs, whole.outputs);
+  };
+  const auto compare_with_role = [&](CoordinateRole role) {
+    for (LaunchFile& file : outputs) file.coordinate_role = role;
+    return compare_outputs();
+  };
+  Result<std::string> difference = compare_with_role(CoordinateRole::kTime);
+  if (!difference || difference->empty()) return difference;
+  difference = compare_with_role(CoordinateRole::kConstant);
+  if (!difference || !difference->empty()) return difference;
 
-  // The outcome depends on whether a record coordinate is a time.
-  outputs = split.outputs;
-  std::string failure;
-  bool has_launched = false;
-  for (const LaunchChain& probe : plan_coordinate_probes(context.options, split)) {
-    const Result<LaunchFiles> files =
-        context.run_launch(probe.steps[0], probe.steps[1], probe.start, "", {.is_probe = true});
-    context.launched_step_count -= probe.steps[1] - probe.steps[0];  // Which ones run may vary.
-    if (!files && is_probe_failure(files.error())) {
-      failure = files.error().message;
-      continue;
-    }
-    RETURN_IF_ERROR(files);
-    has_launched = true;
-    mark_constant_coordinates(files->outputs, outputs);
-    remove_files(*files);
-    difference = compare_outputs(outputs);
-    if (!difference || difference->empty() || failure.empty()) return difference;
-  }
-  if (has_launched) return difference;
-  return make_error(
-      ErrorCode::kModelFailure,
-      "after {}, {}. If that record coordinate is no time, add the variable to "
-      "model.launch_dependent_variables. The launch that would show it has failed: {}",
-      split.describe_restarts(), *difference, failure);
+  // The outcome depends on the role. A launch may overturn the one that the value suggests.
+  difference = compare_with_role(CoordinateRole::kUnknown);
+  RETURN_IF_ERROR(difference);
+  RETURN_IF_ERROR(difference->empty() ? mark_time_coordinates(context, split, outputs)
+                                      : mark_constant_coordinates(context, split, outputs));
+  return compare_outputs();
 }
 
 Result<std::string> find_difference(const SplitCheckContext& context, const LaunchChain& split,

@@ -34,6 +34,9 @@ struct ContentSummary {
   RecordSummary last_record{};
 };
 
+// What the first value of an output's record coordinate is, if a restart repeats it.
+enum class CoordinateRole { kUnknown, kTime, kConstant };
+
 struct LaunchFile {
   std::string name;            // Relative to the launch's directory. It appears in messages.
   std::filesystem::path path;  // A regular file, not a link, that no process writes any more.
@@ -44,8 +47,7 @@ struct LaunchFile {
   std::string kind{};                   // As assign_output_kinds sets it.
   int64_t start_step = 0;               // Of its launch.
   ContentSummary content{};
-  // A launch of other steps begins a file of its kind with the same value of the record coordinate.
-  bool has_constant_coordinate = false;
+  CoordinateRole coordinate_role = CoordinateRole::kUnknown;
 
   // Of a restart file.
   ExpectedValues expected_values{};

@@ -1,6 +1,7 @@
 #include "restart/output_comparison.h"
 
 #include <fmt/ranges.h>
+#include <netcdf.h>
 
 #include <algorithm>
 #include <cmath>
@@ -194,9 +195,15 @@ class OutputComparison {
 
   // The files also begin with one value if a launch writes its only record at its end, and the next
   // one repeats it. The single launch then has just the former's files. Snapshots of each launch's
-  // start look the same, and only a third launch tells them apart.
+  // start look the same, and only a third launch tells them apart. Without one, an origin, the
+  // first value of an index and a fill value count as constants.
   bool is_time_of_restart(const FieldList& records, const FieldList& references) const {
-    if (records[0]->file->has_constant_coordinate) return false;
+    constexpr double kMinFillValue = 1e36;
+    const double time = *records[0]->time;
+    const bool is_origin = time == 0 || time == 1 || time == NC_FILL_INT || time >= kMinFillValue;
+    const CoordinateRole role = records[0]->file->coordinate_role;
+    if (role == CoordinateRole::kUnknown ? is_origin : role == CoordinateRole::kConstant)
+      return false;
     std::set<std::string> names, reference_names;
     for (const Field* field : records) {
       if (field->file->start_step != records[0]->file->start_step) continue;

@@ -83,16 +83,20 @@ TEST_F(OutputComparisonTest, PairsByNameIfEveryFileBeginsWithOneCoordinate) {
 }
 
 TEST_F(OutputComparisonTest, FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart) {
-  const auto compare_repetition = [&](double time, double value, bool is_constant = false) {
+  const auto compare_repetition = [&](double time, double value,
+                                      CoordinateRole role = CoordinateRole::kUnknown) {
     LaunchFile first = write_output("out.10", 10, SeriesContent{{time}, {5}});
-    first.has_constant_coordinate = is_constant;
+    first.coordinate_role = role;
     return compare({first, write_output("out.20", 20, SeriesContent{{time}, {value}})}, {first});
   };
   EXPECT_EQ(compare_repetition(20, 5), "");
   EXPECT_THAT(compare_repetition(20, 0), HasSubstr("in out.20, variable 'temperature' differs"));
+  EXPECT_NE(compare_repetition(-20, 0), "");
+  EXPECT_NE(compare_repetition(0.5, 0), "");
+  EXPECT_EQ(compare_repetition(0, 7), "");  // Each launch writes its start state at time 0.
   for (const double time : {-20.0, 0.0, 0.5, 1.0, 1800.0}) {
-    EXPECT_NE(compare_repetition(time, 0), "") << time;
-    EXPECT_EQ(compare_repetition(time, 7, /*is_constant=*/true), "") << time;
+    EXPECT_NE(compare_repetition(time, 0, CoordinateRole::kTime), "") << time;
+    EXPECT_EQ(compare_repetition(time, 7, CoordinateRole::kConstant), "") << time;
   }
 }
 

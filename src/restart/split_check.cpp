@@ -30,7 +30,7 @@ Result<void> refuse_inexact_restart(const SplitCheckContext& context, const Laun
                     "{}. If each launch needs inputs of its own, such as a year's forcing, {}",
                     refusal,
                     is_sampled ? "run a chain of continuations of one slice each, since the model "
-                                 "depends on older restart files or on their times"
+                                 "may read a restart file of an earlier step"
                                : "set model.check_every_restart = false");
 }
 

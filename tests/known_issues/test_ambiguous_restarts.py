@@ -1,11 +1,34 @@
 """Command models whose files do not show whether a restart is exact."""
 
+import subprocess
 from pathlib import Path
 
 from support.harness import Client
 from support.isolation import UNISOLATED_ENVIRONMENT
 from support.scenarios import assert_promise, known_issue
-from support.shell_models import run_chain, write_job
+from support.shell_models import run_chain, write_job, write_record_job
+
+
+def solve_job(job_path: Path) -> subprocess.CompletedProcess[str]:
+    arguments = ["serial", job_path, "--raw", job_path.parent / "result"]
+    process = Client(None, UNISOLATED_ENVIRONMENT).run(*arguments, exit_code=None)
+    assert process.returncode == 0 or "restarting changes" in process.stderr, process.stderr
+    return process
+
+
+@known_issue("wrong-900")
+def test_wrong_record_at_time_1_is_refused_without_later_inputs(tmp_path: Path) -> None:
+    script = """if [ $1 -lt 2 -a $2 -ge 2 ]; then cat source_0 > out_$1.nc; fi
+[ $1 != 2 ] || cat source_1 > out_$1.nc"""
+    process = solve_job(write_record_job(tmp_path, script, [1, 1], 2, 4))
+    assert_promise(process.returncode != 0, process.stderr)
+
+
+@known_issue("hang-901")
+def test_only_restarts_may_write_a_start_snapshot_with_a_constant_time(tmp_path: Path) -> None:
+    script = "[ $1 = 0 ] || cat source_$1 > out_$1.nc"
+    process = solve_job(write_record_job(tmp_path, script, [1800] * 8, 3, 99))
+    assert_promise(process.returncode == 0, process.stderr)
 
 
 @known_issue("hang-902")
@@ -18,9 +41,7 @@ echo $((total + ($1 / 4) * ($2 - $1))) > restart_total"""
     keys = {"state": ["restart_*"], "check_every_restart": False}
     job_path = write_job(tmp_path, script, {}, 12, 3, **keys)
     job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")
-    arguments = ["serial", job_path, "--raw", tmp_path / "result"]
-    process = Client(None, UNISOLATED_ENVIRONMENT).run(*arguments, exit_code=None)
-    assert process.returncode == 0 or "restarting changes" in process.stderr, process.stderr
+    process = solve_job(job_path)
     assert_promise(process.returncode == 0, process.stderr)
 
 

@@ -78,7 +78,7 @@ def test_sampled_run_with_carried_files_need_not_launch_two_slices(tmp_path: Pat
     run_serial(job_path)
 
 
-@pytest.mark.parametrize("statement", ["", "echo 1 > restart_ice_$2; echo 0 > restart_$(($2 - 3))"])
+@pytest.mark.parametrize("statement", ["", "echo 1 > restart_00$2.9; echo 1 > restart_00$2.10"])
 def test_sampled_run_with_carried_files_may_have_forcing_for_each_launch(
     statement: str, tmp_path: Path
 ) -> None:
@@ -110,6 +110,20 @@ echo $((total + $2 - $1)) > restart_$2"""
     job_path = write_job(tmp_path, script, {}, 132, 11, **keys)
     error = run_serial(job_path, exit_code=2, **UNISOLATED_ENVIRONMENT)
     assert "with a restart at step 108 differ" in error
+
+
+def test_sampled_run_that_opens_a_stale_file_of_the_preceding_launch_is_refused(
+    tmp_path: Path,
+) -> None:
+    """The launch that ends at step 8 writes restart_7 and then restart_0."""
+    script = """total=0; for name in restart_*; do [ -f $name ] && read total < $name; done
+step=$1; while [ $step != $2 ]; do step=$((step + 1)); total=$((total + 1))
+  echo $total > restart_$((step % 8))
+done"""
+    keys = {"state": ["restart_*"], "check_every_restart": False}
+    job_path = write_job(tmp_path, script, {}, 10, 5, **keys)
+    error = run_serial(job_path, exit_code=2, **UNISOLATED_ENVIRONMENT)
+    assert "with a restart at step 8 differ" in error
 
 
 @pytest.mark.parametrize(("last_step", "exit_code"), [(8, 0), (6, 1)])

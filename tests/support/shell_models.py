@@ -4,6 +4,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import netCDF4
+
 from .command_models import write_command_job
 from .harness import Client
 
@@ -27,6 +29,20 @@ def write_job(
     table = {"directory": "model", "command": command, "state": ["restart.txt"]} | model
     job = {"steps": steps, "slices": slices, "model": table}
     return write_command_job(directory / "job.toml", job)
+
+
+def write_record_job(
+    directory: Path, script: str, times: list[float], slice_count: int, last_step: int
+) -> Path:
+    """The file source_STEP has one record at times[STEP]. A slice has two steps."""
+    script = f"[ $2 -le {last_step} ] || exit 3\n{script}\necho $2 > restart.txt"
+    job_path = write_job(directory, script, {}, 2 * slice_count, slice_count, outputs=["out_*.nc"])
+    for step, time in enumerate(times):
+        with netCDF4.Dataset(directory / f"model/source_{step}", "w") as dataset:
+            dataset.createDimension("time", None)
+            dataset.createVariable("time", "f8", ["time"])[0] = time
+            dataset.createVariable("flux", "f8", ["time"])[0] = step
+    return job_path
 
 
 def run_serial(job_path: Path, exit_code: int = 0, **environment: str) -> str:
