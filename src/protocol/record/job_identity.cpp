@@ -208,6 +208,10 @@ std::string get_initial_state_digest(const pb::Problem& problem) {
   return state == nullptr ? "" : state->digest();
 }
 
+bool has_same_submitted_fields(const pb::Job& first, const pb::Job& second) {
+  return serialize_submitted_fields(first, {}, {}) == serialize_submitted_fields(second, {}, {});
+}
+
 bool has_same_bundle(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
   const pb::ModelBundle& stored_bundle = stored_job.problem().model().bundle();
   return !has_own_bundle(stored_job.problem()) || submission.has_default_bundle() ||

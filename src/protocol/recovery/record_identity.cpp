@@ -6,30 +6,27 @@
 #include "common/run_id.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/record/job_identity.h"
-#include "protocol/runs/run_directory.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
 
 enum class JobRelation { kDifferent, kSame, kSameIfPredecessorsAre };
 
-// Omits the ensemble, which identifies no job, and what an earlier recovery may have replaced.
-uint64_t compute_job_hash(pb::RunDefinition definition) {
-  pb::Job& job = *definition.mutable_job();
-  job.clear_data_set_ids();
-  job.clear_predecessor_run_id();
-  job.clear_ensemble();
-  job.mutable_retry_source()->clear_run_id();
-  job.mutable_retry_source()->clear_definition_hash();
-  job.mutable_retry_source()->clear_reused_slice_count();
-  return compute_definition_hash(definition);
+// The other fields of a job, such as its deadline, do not affect its states.
+bool has_same_problem(const pb::Job& first, const pb::Job& second) {
+  return compute_problem_digest(first.problem()) == compute_problem_digest(second.problem());
 }
 
-// The other fields of a job, such as its deadline, do not affect its states.
-uint64_t compute_problem_hash(const pb::RunDefinition& definition) {
-  pb::RunDefinition computation;
-  *computation.mutable_job()->mutable_problem() = definition.job().problem();
-  return compute_definition_hash(computation);
+// Neither job is provisional. Ignores the links that an earlier recovery may have replaced.
+bool is_same_started_job(pb::Job first, pb::Job second) {
+  for (pb::Job* job : {&first, &second}) {
+    job->mutable_retry_source()->clear_run_id();
+    job->mutable_retry_source()->clear_definition_hash();
+    job->mutable_retry_source()->clear_reused_slice_count();
+  }
+  return has_same_problem(first, second) && has_same_submitted_fields(first, second) &&
+         first.inherited_error_bound() == second.inherited_error_bound();
 }
 
 // Whether a cluster with `stored_job` would take `provisional_job` for a repeated submission.
@@ -87,7 +84,7 @@ bool is_same_record(const SourceDefinition& first, const SourceDefinition& secon
   if (definition.has_data_set() || other.has_data_set())
     return is_same_data_set(definition.data_set(), other.data_set());
   if (!is_provisional(definition) && !is_provisional(other))
-    return compute_job_hash(definition) == compute_job_hash(other);
+    return is_same_started_job(definition.job(), other.job());
   const JobRelation relation = compare_provisional_jobs(definition, other);
   if (relation != JobRelation::kSameIfPredecessorsAre) return relation == JobRelation::kSame;
   return has_same_states(definition.job().predecessor_run_id(), first.source_rank,
@@ -113,8 +110,7 @@ bool has_same_states(std::string run_id, int first_rank, int second_rank,
       return time_ms != 0 && time_ms == get_submission_time_ms(*second);
     }
     if (!is_provisional(first->definition()) && !is_provisional(second->definition()))
-      return compute_problem_hash(first->definition()) ==
-             compute_problem_hash(second->definition());
+      return has_same_problem(first->definition().job(), second->definition().job());
     const JobRelation relation =
         compare_provisional_jobs(first->definition(), second->definition());
     if (relation != JobRelation::kSameIfPredecessorsAre) return relation == JobRelation::kSame;

@@ -233,6 +233,17 @@ void merge_disproof(const pb::Failure& failure, int64_t wall_time_ms, RecoveredR
   run.is_reopened = false;
 }
 
+// A predecessor may have been complete at only one of the job's submissions.
+void merge_ancestors(const pb::Job& other, RecoveredRun& run) {
+  for (const pb::UnfinishedAncestor& ancestor : other.unfinished_ancestors()) {
+    pb::Job& job = *run.value.mutable_definition()->mutable_job();
+    if (std::ranges::count(job.unfinished_ancestors(), ancestor.run_id(),
+                           &pb::UnfinishedAncestor::run_id) == 0) {
+      *job.add_unfinished_ancestors() = ancestor;
+    }
+  }
+}
+
 void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, RecoveredRun& run) {
   pb::RunSummary& summary = *run.value.mutable_summary();
   const bool has_all_slices =
@@ -328,6 +339,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
             ? is_same_record(get_definition(view), get_definition(definition_view), all_evidence)
             : may_be_same_submission(view.value, chosen.value)) {
       merge_disproof(find_disproof(view), wall_time_ms, run);
+      merge_ancestors(view.value.definition().job(), run);
     }
   }
   if (slices.conflict_index)

@@ -74,6 +74,30 @@ TEST_F(RunMergeTest, DamagedRecordOfFormat1IsOutvoted) {
   EXPECT_EQ(merge_evidence().value.definition().job().name(), "a");
 }
 
+TEST_F(RunMergeTest, TimeAndReleaseOfASubmissionDoNotChangeItsJob) {
+  pb::Register cancelled = make_register(3, pb::RUN_STATE_CANCELLED);
+  pb::Job& job = *cancelled.mutable_definition()->mutable_job();
+  job.set_deadline_at_ms(7);
+  job.set_sampled_step_s(0.5);
+  job.set_lists_ancestors(true);
+  job.set_replaced_state_digest("");
+  pb::StoredRecord& record = add_record(cancelled, {}, /*is_recovered=*/true);
+  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  EXPECT_EQ(merge_evidence().slices.size(), 2);
+  EXPECT_FALSE(merge_evidence().has_other_job);
+  record.mutable_decided()->mutable_definition()->mutable_job()->set_inherited_error_bound(1);
+  EXPECT_TRUE(merge_evidence().has_other_job);
+}
+
+TEST_F(RunMergeTest, CompletionInAnotherClusterKeepsTheUnfinishedAncestors) {
+  pb::Register running = make_register(1);
+  running.mutable_definition()->mutable_job()->add_unfinished_ancestors()->set_run_id("spin-up");
+  add_record(running, {}, /*is_recovered=*/true);
+  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(merge_evidence().value.definition().job().unfinished_ancestors_size(), 1);
+}
+
 TEST_F(RunMergeTest, OnlyAnotherClusterRaisesTheFinalSavedCount) {
   pb::Register cancelled = make_register(3, pb::RUN_STATE_CANCELLED);
   cancelled.mutable_summary()->set_final_saved_count(0);
