@@ -14,9 +14,14 @@ judges again if there are any. Before it declines for one, it reads that run, wh
 **Rejected.** A listing after each submission: it reads up to 320 records, and both runs could then be declined. Declining a deadline whose claim gets no answer: a brief fault would
 then rank a feasible run behind the others for good.
 
-**Cost.** Two calls per accepted deadline. It waits for 1 s if the first of those nodes has stopped and is not suspected yet.
+**Several stopped nodes.** While both of those nodes were silent but not yet suspected, two nodes still both accepted. The claim now goes to all other storage nodes in that case, and the first of them
+in the roster's order that answers counts. Submissions 1.2 s apart then showed a second cause: the listing took over its 1 s, so a node without an earlier one knew neither runs nor slots,
+and accepted the deadline unchecked. If its latest listing is over 8 s old, and so older than the claims, it now waits up to 4 s for the new one.
 
-**Open.** The claims need no quorum, so that no submission depends on one node: while both of them are silent but not yet suspected, two nodes can still both accept.
-So they can if a creation takes over a second. No admission can foresee that other programs will take the host's cores; the run's status then shows a negative slack.
+**Cost.** Two calls per accepted deadline. Just after a storage node has stopped, a submission with a deadline takes 2 to 4 s.
 
-**Tests.** `tests/runs/test_deadline_claims.py` and `IndexEntryTest.SampleOfAnUpdateSetsTheNominalWork`. `tests/known_issues/test_deadline_admission.py` shows the silent nodes.
+**Open.** No admission can foresee that other programs will take the host's cores; the run's status then shows a negative slack.
+By reading, a node whose listing takes over 4 s, or which cannot read a listed run's job within 1 s, still judges without those runs, and a claim is missed if its run's creation takes over a second.
+Those were not reproduced. Closing them means declining or refusing deadlines during faults, as rejected above.
+
+**Tests.** `tests/runs/test_deadline_claims.py` and `IndexEntryTest.SampleOfAnUpdateSetsTheNominalWork`.

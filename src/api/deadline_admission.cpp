@@ -124,8 +124,8 @@ void judge_after_listing(Workload& workload, const ForecastInput& run, std::chro
     if (verdict.is_infeasible) return callback(verdict);
     confirm_acceptance(workload, run, verdict, callback);
   };
-  workload.refresh_cache([&workload, judge_run] { workload.sample_untimed_runs(judge_run); },
-                         max_age);
+  workload.refresh_cache_for_claim(
+      [&workload, judge_run] { workload.sample_untimed_runs(judge_run); }, max_age);
 }
 
 }  // namespace

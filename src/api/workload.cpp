@@ -17,7 +17,11 @@ namespace {
 constexpr std::chrono::seconds kSubmissionTime{1};
 constexpr std::chrono::seconds kNewRunSampleTimeout{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
-constexpr std::chrono::seconds kClaimTimeout{2};
+constexpr std::chrono::seconds kClaimTimeout{3};
+// The claims cover the deadlines that were accepted since a listing of at most this age.
+constexpr std::chrono::seconds kMaxClaimedAge{8};
+// A listing awaits a node that has just stopped until that is late.
+constexpr std::chrono::seconds kOutdatedCacheTimeout{4};
 // A listing of many runs is slow, so it starts in the background before a request has to await it.
 constexpr std::chrono::seconds kEarlyRefreshAge{6};
 constexpr std::chrono::seconds kSampleTimeout{3};
@@ -142,6 +146,14 @@ void Workload::refresh_cache(const std::function<void()>& callback, std::chrono:
     return;
   }
   load_run_list(make_active_run_options(), [finish = add_timeout(kRefreshTimeout, callback)](
+                                               const Result<pb::ClientResponse>&) { finish(); });
+}
+
+void Workload::refresh_cache_for_claim(const std::function<void()>& callback,
+                                       std::chrono::seconds max_age) {
+  if (std::chrono::steady_clock::now() - recorded_listing_time_ <= kMaxClaimedAge)
+    return refresh_cache(callback, max_age);
+  load_run_list(make_active_run_options(), [finish = add_timeout(kOutdatedCacheTimeout, callback)](
                                                const Result<pb::ClientResponse>&) { finish(); });
 }
 

@@ -49,6 +49,8 @@ class Workload {
   // Lists the active runs unless the cache is recent. Calls `callback` within a second in any case.
   void refresh_cache(const std::function<void()>& callback,
                      std::chrono::seconds max_age = std::chrono::seconds(10));
+  // The same, but waits longer if claim_deadline could not make up for the previous listing's age.
+  void refresh_cache_for_claim(const std::function<void()>& callback, std::chrono::seconds max_age);
   // Counts a run that is about to be submitted or changed, until a later listing has it.
   void add_pending_run(ForecastInput input);
   // Announces to the other nodes that the deadline of `input` is about to be accepted, and adds the

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <optional>
 
 #include "protocol/core/failure.h"
 #include "protocol/membership/run_control.h"
@@ -14,12 +15,12 @@ namespace {
 constexpr Intervals kClaimTimeout{1};
 constexpr Duration kClaimLifetime = std::chrono::seconds(10);
 constexpr size_t kMaxClaimCount = 256;
-constexpr size_t kKeeperCount = 2;
+constexpr ptrdiff_t kKeeperCount = 2;
 
-std::vector<std::string> list_keeper_names(const NodeContext& context) {
+std::vector<std::string> list_responsive_names(const NodeContext& context) {
   std::vector<std::string> names;
   for (const pb::Member* member : context.membership.get_roster()) {
-    if (names.size() < kKeeperCount && context.membership.is_alive(*member) &&
+    if (context.membership.is_alive(*member) &&
         !member->is_fenced() && !member->process().is_suspected() &&
         !context.late_nodes.contains(member->name())) {
       names.push_back(member->name());
@@ -32,16 +33,43 @@ std::vector<std::string> list_keeper_names(const NodeContext& context) {
 
 void DeadlineClaims::handle_request(const pb::ClientRequest::ClaimDeadline& request,
                                     const ResponseHandler& handler) {
-  const std::vector<std::string> names = list_keeper_names(context_);
-  if (request.is_forwarded() || names.empty()) return handler(add_claim(request));
-  const auto backup = std::make_shared<pb::ClientResponse>();
-  if (names.size() > 1) {
-    send_claim(names[1], request,
-               [backup](pb::ClientResponse response) { *backup = std::move(response); });
+  if (request.is_forwarded()) return handler(add_claim(request));
+  std::vector<std::string> names = list_responsive_names(context_);
+  if (names.empty()) return handler(add_claim(request));
+  const auto keepers_end = names.begin() + std::min(kKeeperCount, std::ssize(names));
+  const std::vector<std::string> other_names(keepers_end, names.end());
+  const auto handle_response = [this, request, handler, other_names,
+                                sent_at = context_.runtime.get_time()](
+                                   const pb::ClientResponse& response) {
+    if (response.error_code() == 0 || other_names.empty()) return handler(response);
+    pb::ClientRequest::ClaimDeadline later_request = request;
+    const auto delay =
+        std::chrono::ceil<std::chrono::milliseconds>(context_.runtime.get_time() - sent_at);
+    later_request.set_max_age_ms(request.max_age_ms() + delay.count());
+    send_claims(other_names, later_request, handler);
+  };
+  send_claims({names.begin(), keepers_end}, request, handle_response);
+}
+
+void DeadlineClaims::send_claims(std::span<const std::string> names,
+                                 const pb::ClientRequest::ClaimDeadline& request,
+                                 const ResponseHandler& handler) {
+  struct Round {
+    std::vector<std::optional<pb::ClientResponse>> responses;
+    bool has_ended = false;
+  };
+  const auto round = std::make_shared<Round>();
+  round->responses.resize(names.size());
+  for (size_t index = 0; index < names.size(); ++index) {
+    send_claim(names[index], request, [round, index, handler](pb::ClientResponse response) {
+      round->responses[index] = std::move(response);
+      // The last one counts even if it is an error.
+      const auto first = std::find_if(
+          round->responses.begin(), std::prev(round->responses.end()),
+          [](const auto& other) { return !other || other->error_code() == 0; });
+      if (first->has_value() && !std::exchange(round->has_ended, true)) handler(**first);
+    });
   }
-  send_claim(names[0], request, [backup, handler](const pb::ClientResponse& response) {
-    handler(response.error_code() == 0 ? response : *backup);
-  });
 }
 
 void DeadlineClaims::send_claim(const std::string& name,

@@ -1,10 +1,10 @@
 // Serializes the deadlines that several nodes are about to accept, whose runs are in no listing
-// yet. The first two responsive storage nodes keep the claims in memory, and the second one's
-// answer counts only without the first one's. If neither answers, a node decides from its own
-// listing.
+// yet. The first two responsive storage nodes keep the claims in memory. If neither answers, all
+// others are asked, and if none of those does, a node decides from its own listing.
 #pragma once
 
 #include <deque>
+#include <span>
 
 #include "protocol/requests/request_router.h"
 
@@ -23,6 +23,10 @@ class DeadlineClaims {
     Instant claimed_at;
   };
 
+  // `handler` gets the answer of the first of `names` that answers in time, so that all senders use
+  // the same node's claims.
+  void send_claims(std::span<const std::string> names,
+                   const pb::ClientRequest::ClaimDeadline& request, const ResponseHandler& handler);
   // `handler` gets an error if the node does not answer in time.
   void send_claim(const std::string& name, const pb::ClientRequest::ClaimDeadline& request,
                   const ResponseHandler& handler);
