@@ -8,6 +8,9 @@
 | A delivering daemon exceeds 256 MiB. | The delivery of means or snapshots holds several copies of their region. |
 | `/metrics/cluster` lags beyond 2,000 ended runs. | A scrape [reads 2,000 ended records](../100000-runs.md). Exact totals need bookkeeping for unloaded records. |
 
+**The metrics' lag.** A node knows an unloaded record's degradation only by reading it. Reading all per scrape is the cost of [hang-96](hang-96-drain-reads-every-record.md), and a faster
+background pass only shortens the lag. Exact totals need each run's copy holders in its summary, which changes a stored format, or totals that each first holder keeps through all repairs.
+
 **Open.** No fix has been tried for the first and the third. `test_later_loss_of_accuracy_stays_within_the_work_limit` shows the first.
 
 ## The memory of means

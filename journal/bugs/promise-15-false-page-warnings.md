@@ -10,6 +10,7 @@
 **Cost.** A node that dies early in its drain is shown as down up to 30 s later. No run is overdue while one of a higher priority runs.
 
 **Open.** Twelve equal runs on 8 slots show one finish time, but eight end a third sooner. No fix has been tried: the forecast would have to track which runs hold the slots, and the time that it shows is the latest finish.
+The alternative, rotating the slots among equal runs so that they do end together, would move resident states and delay the eight without advancing the four.
 
 **Tests.** `test_run_behind_a_higher_priority_is_not_overdue` and `test_drained_and_stopped_node_is_not_down_after_a_reload`.
 `test_equal_runs_end_together` shows the open part.

@@ -24,6 +24,7 @@ majority. `test_restarted_nodes_solve_no_saved_slice_again` tests it.
 **Open.** A middle solve covers its segment in one task, and [real input](../segments.md) makes it costly.
 With 16 slices per segment and half the fine solver's cost, its loss repeats the work of 8 fine solves (`tests/known_issues/test_lost_middle_solve.py`).
 No fix has been built. Smaller tasks alone would not help, since their outputs are on the lost node too: every few slices, a state would have to go to a second node, which segments exist to avoid.
+That would be a trade of speed alone: every fault-free run would pay for those transfers, and no result or saved slice is at risk without them.
 
 **One crash replayed a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
 node could solve it, and killed that node after 24 saved slices. A second large node, which had returned meanwhile, solved all 24 again.

@@ -60,7 +60,9 @@ def test_two_nodes_accept_one_of_two_deadlines_while_the_first_is_paused(cluster
     assert sum(status["deadline_accepted"] for status in statuses) == 1
 
 
-@pytest.mark.parametrize(("node_count", "paused_count", "delay_s"), [(5, 2, 0), (5, 2, 1.2), (7, 3, 0)])
+@pytest.mark.parametrize(
+    ("node_count", "paused_count", "delay_s"), [(5, 2, 0), (5, 2, 1.2), (7, 3, 0)]
+)
 def test_two_nodes_accept_one_of_two_deadlines_while_the_first_nodes_are_paused(
     start_cluster: Callable[..., Cluster], node_count: int, paused_count: int, delay_s: float
 ) -> None:

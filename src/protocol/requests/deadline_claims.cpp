@@ -20,9 +20,8 @@ constexpr ptrdiff_t kKeeperCount = 2;
 std::vector<std::string> list_responsive_names(const NodeContext& context) {
   std::vector<std::string> names;
   for (const pb::Member* member : context.membership.get_roster()) {
-    if (context.membership.is_alive(*member) &&
-        !member->is_fenced() && !member->process().is_suspected() &&
-        !context.late_nodes.contains(member->name())) {
+    if (context.membership.is_alive(*member) && !member->is_fenced() &&
+        !member->process().is_suspected() && !context.late_nodes.contains(member->name())) {
       names.push_back(member->name());
     }
   }
@@ -38,16 +37,16 @@ void DeadlineClaims::handle_request(const pb::ClientRequest::ClaimDeadline& requ
   if (names.empty()) return handler(add_claim(request));
   const auto keepers_end = names.begin() + std::min(kKeeperCount, std::ssize(names));
   const std::vector<std::string> other_names(keepers_end, names.end());
-  const auto handle_response = [this, request, handler, other_names,
-                                sent_at = context_.runtime.get_time()](
-                                   const pb::ClientResponse& response) {
-    if (response.error_code() == 0 || other_names.empty()) return handler(response);
-    pb::ClientRequest::ClaimDeadline later_request = request;
-    const auto delay =
-        std::chrono::ceil<std::chrono::milliseconds>(context_.runtime.get_time() - sent_at);
-    later_request.set_max_age_ms(request.max_age_ms() + delay.count());
-    send_claims(other_names, later_request, handler);
-  };
+  const auto handle_response =
+      [this, request, handler, other_names,
+       sent_at = context_.runtime.get_time()](const pb::ClientResponse& response) {
+        if (response.error_code() == 0 || other_names.empty()) return handler(response);
+        pb::ClientRequest::ClaimDeadline later_request = request;
+        const auto delay =
+            std::chrono::ceil<std::chrono::milliseconds>(context_.runtime.get_time() - sent_at);
+        later_request.set_max_age_ms(request.max_age_ms() + delay.count());
+        send_claims(other_names, later_request, handler);
+      };
   send_claims({names.begin(), keepers_end}, request, handle_response);
 }
 
@@ -64,9 +63,9 @@ void DeadlineClaims::send_claims(std::span<const std::string> names,
     send_claim(names[index], request, [round, index, handler](pb::ClientResponse response) {
       round->responses[index] = std::move(response);
       // The last one counts even if it is an error.
-      const auto first = std::find_if(
-          round->responses.begin(), std::prev(round->responses.end()),
-          [](const auto& other) { return !other || other->error_code() == 0; });
+      const auto first =
+          std::find_if(round->responses.begin(), std::prev(round->responses.end()),
+                       [](const auto& other) { return !other || other->error_code() == 0; });
       if (first->has_value() && !std::exchange(round->has_ended, true)) handler(**first);
     });
   }
