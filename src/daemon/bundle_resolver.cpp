@@ -155,6 +155,11 @@ void BundleResolver::gather_blobs(const Resolution& resolution, const std::vecto
         if (response.error_code() != 0)
           return callback(Error{ErrorCode::kUnavailable, response.error_message()});
         if (response.missing_digests().empty()) return proceed();
+        if (response.has_failed_copy()) {
+          return callback(Error{ErrorCode::kUnavailable,
+                                "this node cannot copy the model's files from the nodes that have "
+                                "them; it may lack disk space"});
+        }
         callback(make_error(ErrorCode::kInvalidArgument,
                             "the model's files are needed, as from model.source of a job file: "
                             "model_bundle has a blob with sha256={}, which {}",

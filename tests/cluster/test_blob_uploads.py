@@ -1,6 +1,7 @@
 """Uploads of a blob that the node already stores."""
 
 from support import faults
+from support.command_models import write_counter_job
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
     complete_on_node,
@@ -33,3 +34,16 @@ def test_upload_replaces_corrupt_file(start_cluster):
     blob_path.write_bytes(bytes(len(content)))
     upload_job_input(cluster, 0)
     assert blob_path.read_bytes() == content
+
+
+def test_full_node_that_cannot_copy_a_bundle_answers_503(start_cluster, tmp_path):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0)
+    fill_disk_until_noticed(cluster, 0)
+    job_path = write_counter_job(tmp_path / "job.toml", steps=1, slices=1)
+    run_id = cluster.run("submit", job_path).stdout.strip()
+    job = cluster.send_request(1, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
+    body = {"request_id": "copy", "job": job}
+    response = cluster.send_request(0, "POST", "/v1/runs", body)
+    assert response.status == 503, response
+    assert cluster.send_request(1, "POST", "/v1/runs", body).status == 200

@@ -1,5 +1,6 @@
 #include "protocol/requests/blob_gathering.h"
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -80,7 +81,10 @@ class BlobGathering : public std::enable_shared_from_this<BlobGathering> {
     });
     if ((fetch_count == 0 && pending_call_count_ == 0) ||
         context_.runtime.has_elapsed(progress_time_, kRequestLifetime)) {
-      std::exchange(handler_, nullptr)(retain_blobs());
+      pb::ClientResponse response = retain_blobs();
+      response.set_has_failed_copy(std::ranges::any_of(
+          source_names_, [](const auto& entry) { return !entry.second.empty(); }));
+      std::exchange(handler_, nullptr)(std::move(response));
     }
   }
 
