@@ -153,6 +153,18 @@ def test_failed_ensemble_fetch_does_not_mix_two_ensembles(cluster, tmp_path):
     assert outputs in ([1, 2], [3, 4]), outputs
 
 
+def test_directory_of_a_partial_ensemble_has_a_label(cluster, tmp_path):
+    ensemble = {"values": {"model": {"variables": {"increment": [1, 2]}}}}
+    job_path = write_counter_job(tmp_path / "labelled.toml", steps=1, slices=1, ensemble=ensemble)
+    run_ids = cluster.run("submit", job_path).stdout.split()
+    cluster.run("wait", *run_ids)
+    cluster.run("fetch", "--ensemble", "labelled", "--partial", "--output", tmp_path / "complete")
+    assert not (tmp_path / "complete/PARTIAL").exists()
+    cluster.run("delete", run_ids[1])
+    cluster.run("fetch", "--ensemble", "labelled", "--partial", "--output", tmp_path / "partial")
+    assert "1 complete" in (tmp_path / "partial/PARTIAL").read_text()
+
+
 def test_derived_name_replaces_no_restart_file_or_rewritten_result(client, make_job, tmp_path):
     job_path, path = make_job(**TINY_JOB, name="basin"), tmp_path / "basin.nc"
     client.run("serial", job_path, "--restart", path, "--output", tmp_path / "result.nc")

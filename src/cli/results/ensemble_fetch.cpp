@@ -256,6 +256,10 @@ Result<void> write_directories(ClusterClient& client, const FetchOptions& option
   fs::remove(description_path);
   for (const auto& commit : commits) RETURN_IF_ERROR(commit());
   RETURN_IF_ERROR(replace_file(description_path, format_json(summary) + "\n"));
+  if (summary.at("partial")) {
+    return replace_file(label_path, fmt::format("Partial result of an ensemble: {}.\n",
+                                                format_state_counts(summary)));
+  }
   fs::remove(label_path);
   return sync_path(path);
 }
