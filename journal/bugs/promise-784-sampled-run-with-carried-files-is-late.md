@@ -6,14 +6,14 @@
 
 **Cause.** Carried files make the run compare every restart, but only its launches show that it has any. The problem predicts a work ratio of 1, to which the scheduler scales each measured time.
 
-**Attempt that failed.** The problem predicted 4 if a wildcard of `model.state` can match an earlier launch's file (`can_carry_files`), which excludes the MITgcm recipe. On three nodes, with 16 slices and `restart_*`:
+**Attempt that failed.** The problem predicted 4 if a wildcard of `model.state` can match an earlier launch's file (`can_carry_files`). On three nodes, with 16 slices and `restart_*`:
 
 | The model | Forecast | Duration |
 |---|---|---|
 | Keeps a grid file | 56 s | 51 s |
 | Rewrites all files | 56 s | 15 s |
 
-So the error only moved to the more common model, such as one with `RESTART/*`. The two jobs have equal keys, and their first slices carry nothing. They can differ first in any later slice, so no forecast before the run is right for both.
+So the error only moved to the more common model, such as one with `RESTART/*` or the MITgcm recipe. The two jobs have equal keys, and their first slices carry nothing. They can differ first in any later slice, so no forecast before the run is right for both.
 
 **Rejected.** Not comparing, which would make both take the predicted work: a model that opens an old file would complete with a wrong result. Always comparing: the key would have no effect for `RESTART/*`.
 

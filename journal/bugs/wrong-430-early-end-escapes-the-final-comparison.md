@@ -27,12 +27,12 @@ so a path without it counts as of 0.5.0. The MITgcm and ROMS recipes of that rel
 
 ## What stays open
 
-A continuation with that key, which declares that the model needs no such file, and one that 0.5.0 had already started.
+A continuation with that key, which declares that the model needs no such file, and one whose first slice 0.5.0 had already computed. Two other forms are fixed: [wrong-1115](wrong-1115-continuation-by-an-old-client.md) and [wrong-1116](wrong-1116-continuation-in-the-queue.md).
 
 - **The file cannot be restored.** Its bytes are in no saved state if thinning has released that slice, and a path has only one slice. Only a repetition of the whole chain gives them, which is the same as submitting it again.
 - **No launch shows that it is missing.** Take a model that writes `restart_2000` in step 2 and adds it in step 8 if it exists, and a right one that never writes it. From step 4 on, their states of 0.5.0 and all their launches are equal in every byte.
   Only launches from the predecessor's start differ, and the continuation's record has neither that state nor that job. Passing them on needs a new stored field, and the predecessor may be deleted.
-- **A started continuation has no start at which to refuse it,** and 0.5.0 may have reported its wrong slices. Its task cannot tell it from a `new_chain`, so a refusal there would also fail right runs, and `verify --serial` of complete ones. The changelog says how to recognize it.
+- **A started continuation has no start at which to refuse it,** and 0.5.0 may have reported its wrong slices. Failing its next slice is possible, and was not done: it would not correct those slices, and would end the running jobs of all right models with such a pattern. The changelog says how to recognize it.
 
 **Test.** `test_slice_that_may_lack_a_dropped_file_needs_a_declaration`, `PredecessorTest.CommandRunThatMayLackRestartFilesNeedsADeclaration`, `SlowStartTest.UndeclaredContinuationOfAStateThatMayLackRestartFilesFails`,
 and the expected failure in `tests/known_issues/test_unchecked_assumptions.py`.

@@ -193,13 +193,17 @@ Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>
           predecessor->run_id());
     }
     const pb::Problem& earlier = predecessor->job().problem();
-    if (!job.has_initial_state_description() &&
-        may_lack_restart_files(earlier, earlier.model().version(),
-                               job.problem().first_step_index())) {
+    // The client of release 0.5.0 sends the predecessor's description with every continuation.
+    const pb::StateDescription& description = job.initial_state_description();
+    const bool is_declared = job.has_initial_state_description() &&
+                             (description.allows_unverified() || description.ByteSizeLong() == 0);
+    if (!is_declared && may_lack_restart_files(earlier, earlier.model().version(),
+                                               job.problem().first_step_index())) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "run {} may lack restart files that a wildcard of model.state matches; expected "
-          "an empty initial_state_description if the model reads only those of its last launch",
+          "unverified = true in continue_from, which needs a client after 0.5.0, or an empty "
+          "initial_state_description, if the model reads only those of its last launch",
           predecessor->run_id());
     }
     RETURN_IF_ERROR(check_state_continuity(job.initial_state_description(),

@@ -31,7 +31,8 @@ TEST(PredecessorTest, BuiltInModelKeepsCoordinatesThatWereStoredAsFloat32) {
 }
 
 TEST(PredecessorTest, CommandRunThatMayLackRestartFilesNeedsADeclaration) {
-  const auto is_accepted = [](const char* version, const char* pattern, bool is_declared) {
+  const auto is_accepted = [](const char* version, const char* pattern, bool is_declared,
+                              const std::optional<pb::StateDescription>& description = {}) {
     pb::RunStatus predecessor;
     predecessor.mutable_job()->mutable_state_description()->set_grid_digest("command");
     pb::Problem& earlier = *predecessor.mutable_job()->mutable_problem();
@@ -45,8 +46,14 @@ TEST(PredecessorTest, CommandRunThatMayLackRestartFilesNeedsADeclaration) {
     *job.mutable_problem() = earlier;
     job.mutable_problem()->set_first_step_index(4);
     if (is_declared) job.mutable_initial_state_description();
+    if (description) *job.mutable_initial_state_description() = *description;
     return static_cast<bool>(check_initial_state(job, predecessor));
   };
+  pb::StateDescription description;
+  description.set_grid_digest("command");
+  EXPECT_FALSE(is_accepted("command", "restart_*", /*is_declared=*/false, description));
+  description.set_allows_unverified(true);
+  EXPECT_TRUE(is_accepted("command", "restart_*", /*is_declared=*/false, description));
   EXPECT_FALSE(is_accepted("command", "restart_*", /*is_declared=*/false));
   EXPECT_TRUE(is_accepted("command", "restart_*", /*is_declared=*/true));
   EXPECT_TRUE(is_accepted("command", "restart_{{end_step}}.*", /*is_declared=*/false));

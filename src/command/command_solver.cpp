@@ -219,6 +219,16 @@ Result<CommandTaskOutput> CommandSolver::run_task(const pb::Task& task,
   const StepRange steps = get_step_range(problem_, task.slice_index());
   SliceHistory history{.initial_state = initial_state,
                        .is_saved = task.restart_evidence() == kSavedSliceEvidence};
+  // Release 0.5.0 has accepted this continuation, and may have logged another value of the task.
+  if (!history.is_saved && task.slice_index() == 0 && initial_state != nullptr &&
+      steps.first_step_index > 0 &&
+      may_lack_restart_files(problem_, problem_.model().version(), steps.first_step_index)) {
+    return make_error(
+        ErrorCode::kModelFailure,
+        "the initial state may lack restart files that a wildcard of model.state matches, since "
+        "release 0.5.0 dropped those that a launch did not rewrite; if the model reads only the "
+        "files of its last launch, submit this job again with unverified = true in continue_from");
+  }
   if (!history.is_saved) {
     history.checked_scope = {
         {task.checked_output_kinds().begin(), task.checked_output_kinds().end()},

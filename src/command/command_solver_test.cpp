@@ -6,6 +6,7 @@
 
 #include "common/test_directory.h"
 #include "scheme/certificate/disproof.h"
+#include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
@@ -98,6 +99,31 @@ TEST_F(CommandSolverTest, StoredProblemSavesNoMovedOrCopiedFile) {
   ASSERT_TRUE(archives) << archives.error().message;
   EXPECT_EQ(unpack_archive(archives->state, get_path("final"))->size(), 1);
   EXPECT_FALSE(archives->outputs);
+}
+
+TEST_F(CommandSolverTest, DoesNotStartAStoredContinuationThatMayLackRestartFiles) {
+  std::ofstream(image_.model_directory / "run.sh") << "echo $2 > restart_total";
+  problem_.set_first_step_index(10);
+  problem_.set_step_multiple(2);
+  problem_.set_step_count(2);
+  problem_.set_slice_count(1);
+  problem_.mutable_model()->add_inputs()->set_name("initial_state");
+  const BlobFile state = *write_archive({}, get_path("initial"));
+  int output_count = 0;
+  const auto get_task_error = [&](const char* evidence) {
+    pb::Task task;
+    task.set_kind(pb::TASK_KIND_FINE);
+    task.set_restart_evidence(evidence);
+    const Result<CommandTaskOutput> output =
+        CommandSolver(image_, problem_).run_task(task, {&state, 1}, &state, [&](int) {
+          return get_path(fmt::format("output_{}", output_count++));
+        });
+    return output ? output->result.failure() : output.error().message;
+  };
+  EXPECT_THAT(get_task_error(""), HasSubstr("may lack restart files"));
+  EXPECT_EQ(get_task_error(kSavedSliceEvidence), "");
+  get_model().mutable_state(0)->set_write("restart_total");
+  EXPECT_EQ(get_task_error(""), "");
 }
 
 // Release 0.5.0 may have reported the slice's certificate, whose work must not change.

@@ -124,6 +124,7 @@ Result<void> inherit_job(const ModelRules& rules, const ContinuationSource& sour
     pb::StateDescription description = get_state_description(earlier_job.job);
     description.set_requires_coordinate_ranges(!source.allows_unverified &&
                                                may_change_grid(earlier_job.job, document));
+    description.set_allows_unverified(source.allows_unverified && has_command_model(earlier));
     document["initial_state_description"] = format_hex(description.SerializeAsString());
   }
   if (!continuation.predecessor_run_id.empty())
