@@ -113,7 +113,9 @@ class WorkerServer {
       pb::WorkerResponse notice;
       notice.set_is_hashing_bundle(true);
       std::ignore = channel_.write_response(notice);  // The request's response would fail too.
+      const double start_time_s = get_steady_time_s();
       gang_roles_.wait_for_input(hash_files);
+      last_hash_time_s_ = get_steady_time_s() - start_time_s;
       notice.set_is_hashing_bundle(false);
       std::ignore = channel_.write_response(notice);
     });
@@ -285,11 +287,15 @@ class WorkerServer {
 
     const double start_cpu_time_s = measure_process_tree().cpu_time_s;
     const auto start_time = Clock::now();
+    last_hash_time_s_ = 0;
     TaskOutput output = execute_task(**model_, problem_, request.task(), inputs->arrays);
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
     response.set_cpu_time_s(measure_process_tree().cpu_time_s - start_cpu_time_s);
-    if (request.max_repetition_s() > 0 && !output.result.sample_digest().empty() && output.validity)
-      repeat_sample(request, inputs->arrays.front(), response.wall_time_s(), output.result);
+    if (request.max_repetition_s() > 0 && !output.result.sample_digest().empty() &&
+        output.validity) {
+      repeat_sample(request, inputs->arrays.front(), response.wall_time_s() - last_hash_time_s_,
+                    output.result);
+    }
     RETURN_IF_ERROR(verify_inputs(*inputs));
     RETURN_IF_ERROR(output.validity);
     RETURN_IF_ERROR(model_);
@@ -311,6 +317,7 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
   double creation_time_s_ = 0;
+  double last_hash_time_s_ = 0;
   GangRoles gang_roles_;
 };
 
