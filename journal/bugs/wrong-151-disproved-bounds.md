@@ -30,14 +30,29 @@ which would cost a request per run; the list of unfinished ancestors is empty fo
 
 **Cost.** The status of a continuation of 0.5.0 needs the records of its chain, once per node for those that are complete.
 
-**What remains.** A file that was fetched, or a delivery that was confirmed, before the failure keeps its bound. No service can change the first. For the second, withholding the confirmation
-until all ancestors have ended would make a branch of a held spin-up wait forever, and a record does not know its descendants, which may have expired. A failed run that 0.5.0 has deleted left no code.
-
 **Tests.** `test_deleted_failure_withdraws_the_bounds_of_an_ensemble_and_its_delivery` and `PredecessorReaderTest`.
-
-**A second look at that argument.** It holds for a fetched file, for a continuation that has expired, and for what 0.5.0 deleted. It is no proof for a confirmed delivery whose run is still stored:
-its holder could keep reading the unfinished ancestors, and rewrite the store's metadata. That needs a delivery state after "confirmed", and a rule for a store that the user has since moved or changed. It has not been attempted.
 
 **Deleted retries and sources.** A deleted retry with its own request ID was forgotten at a restart, and a continuation did not see the retry of a deleted predecessor.
 The tombstone of an incomplete retry now names its source. The answer for a deleted run has the disproving failure of any retry that shares its slices.
 `RetryIndexTest.TombstonesKeepTheDisproofOfARetry` and the end of `test_failed_retry_withdraws_the_bounds_of_its_source` show it.
+
+## What remains
+
+| Form | Why |
+|---|---|
+| A file was fetched before the failure | No node knows it. Withholding bounds until no failure can follow would withhold them forever: a cancelled ancestor can be retried, and fail, at any time. |
+| 0.5.0 deleted the failed run | Its tombstone has no code. Counting every such tombstone as a disproof would withdraw the valid bounds of each chain whose start has expired. |
+| The continuation was delivered, and has expired or been deleted | Its tombstone names neither its ancestors nor its data set. Keeping them needs a new stored format, and keeping the run a new rule of deletion. |
+| The continuation was delivered, and is still stored | See the attempt below. |
+
+**Attempt: reopen the delivery.** The acting holder called `reopen_delivery` when its catalog showed the disproof of a listed ancestor, and remembered that in memory, since the register has no field for it.
+On three nodes with a directory store, that made the known issue's test pass, but:
+
+- A run with `keep_every_slices = 5` kept its bound of 1e-4, and stayed `retrying`, so it would never expire. A delivery reads every state, and the first confirmation had let the run release them.
+- A data set that its user had removed was written again, and once more after a restart, at which every such run was delivered anew.
+- Nothing happened for 25 s, until a request loaded the ended run's record.
+
+It was not kept. A writer that replaces only the bounds in the store would avoid the first two, and was not built. It could narrow this form, but not end it without a new stored format: while the store is unreachable,
+only `awaits_delivery` keeps the run from expiring, and without a stored mark of a finished rewrite, no holder can tell whether to set that again.
+
+**Test.** `test_later_failure_withdraws_the_bound_of_a_delivered_continuation`, which is expected to fail.

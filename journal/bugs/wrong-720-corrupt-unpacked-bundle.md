@@ -26,7 +26,8 @@ These are the times from submission to completion, in seconds, measured alternat
 | The reaction example in a gang on 4 nodes, with that layer | 44.7, 16.7, 23.5 | 26.8, 43.6, 26.0 |
 | 8 trivial command slices with a file of 500 MB | 9.2, 13.1, 13.4 | 13.4, 15.8, 23.4 |
 
-None of the runs after the fix had a hedge or a failed gang, since a task's deadline follows from durations that include the pass.
+None of the runs after the fix had a hedge or a failed gang, since a task's deadline follows from durations that include the pass. With a layer of 3 GB, whose pass takes 0.3 s,
+plain and windowed runs completed with `solve_timeout_s = 0.2`, and a gang with 0.4.
 
 | Option | Why not |
 |---|---|
