@@ -22,10 +22,10 @@ A mean of several files whose names have no four digits may be of any years, and
 ## One file, or numbered files
 
 **Fix.** The mean of a month's records lies within 12 hours of its middle, whether they are stamped at their starts, middles or ends. If the history gives no years, `monthly-means` is accepted only for such a
-stamp, and any other needs `start_date`. That finds an even number of years of months that are stamped on their first or last day, and most that are stamped in their middles.
+stamp, or for [the usual stamp of one monthly record](input-1150-mean-of-one-record-loses-its-date.md). Any other needs `start_date`. That finds the mean of an even number of Januaries that are stamped on their first day or in their middle.
 Test: `test_mean_of_unknown_years_needs_start_date_unless_it_lies_in_mid_month`.
 
-**Cost.** The mean of a part of a month, or of an odd number of years with other stamps, needs `start_date` if it comes from one file.
+**Cost.** The mean of a part of a month, or of an odd number of years with other stamps, needs `start_date` if no file's name has its year.
 
-**No fix for a stamp in mid-month.** `ncra -O all.nc input.nc` was run on two records of 2000-01-16 and 2001-01-16, and on 31 records from 2000-07-02 to 2000-08-01, all with the same value.
+**No fix for the accepted stamps.** `ncra -O all.nc input.nc` was run on two records of 2000-01-16 and 2001-01-16, and on 31 records from 2000-07-02 to 2000-08-01, all with the same value.
 The two outputs were equal byte for byte. The second is the usual mean of a month, its job states `monthly-means`, and 0.5.0 read it correctly. The refusal that offers that key mentions the other reading.

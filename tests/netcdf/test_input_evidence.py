@@ -283,3 +283,27 @@ def test_file_of_weekly_means_is_not_read_as_days_between_gaps(
     inputs = {"surface_temperature": make_input(**keys, time_stamp="end")}
     assert "7 days from the nearest one" in solver.read_refusal(inputs)
     assert solver.read_forcing("2019-01-27 12:00", **keys, convention="daily-means") == 14
+
+
+@pytest.mark.parametrize(
+    ("stamp", "history"),
+    [
+        ("2019-03-01", "ncwa -a time -d time,2 all.nc input.nc"),
+        ("2019-03-15", "ncra -d time,2,2 all.nc input.nc"),
+        ("2019-03-31", "ncra all.nc input.nc"),
+        ("2019-03-10", "ncra thetao_201903.nc input.nc"),
+    ],
+)
+def test_mean_of_one_monthly_record_keeps_its_date(
+    tmp_path: Path, stamp: str, history: str
+) -> None:
+    dataset = make_records([stamp], [10]).assign_attrs(history=history)
+    assert read_start_date(tmp_path, dataset, convention="monthly-means") == "2019-03-16"
+
+
+def test_file_with_two_centred_records_between_gaps_needs_no_time_key(tmp_path: Path) -> None:
+    solver = CommandSolver(tmp_path)
+    for index, days in enumerate([np.r_[0:31], np.r_[35, 50], np.r_[59:90]]):
+        stamps = np.datetime64("2019-01-01T12") + 24 * HOUR * days
+        solver.write_input(make_records(stamps, 1 + days / 2), f"part_{index}.nc")
+    assert solver.read_forcing("2019-02-20 12:00", path="part_*.nc", max_gap_days=20) == 26

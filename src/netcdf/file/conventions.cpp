@@ -248,10 +248,9 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
     if (is_mean || (is_concatenation && !selects_times)) {
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
-      has_known_years |= paths.inputs.size() > 1 &&
-                         std::ranges::any_of(paths.inputs, [&](const std::string& path) {
-                           return remove_year(path, std::to_string(stamp_year)) != path;
-                         });
+      has_known_years |= std::ranges::any_of(paths.inputs, [&](const std::string& path) {
+        return remove_year(path, std::to_string(stamp_year)) != path;
+      });
     }
     // Such files may be of any years.
     has_fractional_year |=

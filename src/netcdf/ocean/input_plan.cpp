@@ -211,10 +211,14 @@ Result<void> check_period_use(const InputOptions& options, const InputPlan& plan
                     options.key_sources.at("period_s"));
 }
 
-// The mean of a month's records lies within half a day of its middle, unless they span years.
+// The mean of a month's records lies within half a day of its middle, unless they span years. That
+// of one monthly record keeps its stamp, which products put on the first, the last or a middle day.
 bool is_mean_of_one_month(const Calendar& calendar, const RecordTime& record) {
   constexpr double kMaxOffsetDays = 0.51;
   const double local_stamp = record.stamp + record.zone_days;
+  const int day = calendar.get_date(local_stamp).day;
+  if (day == 1 || (day >= 14 && day <= 16) || calendar.get_date(local_stamp + 1).day == 1)
+    return true;
   const double month = std::floor(calendar.convert_to_month_number(local_stamp));
   return std::abs(calendar.convert_from_month_number(month + 0.5) - local_stamp) < kMaxOffsetDays;
 }

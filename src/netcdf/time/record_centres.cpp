@@ -70,6 +70,7 @@ class TimeRules {
           {std::string(get_time_key(TimeReading::kBounds).meaning), times_.bounds_source});
     }
     for (const SparseRecord& sparse : sparse_records_) {
+      if (sparse.has_only_file_evidence) continue;
       const RecordTime& record = times_.records[sparse.index];
       // The rules below take stamps only for centres, which needs no length.
       if (sparse.may_adjoin_gaps &&
@@ -239,7 +240,7 @@ class TimeRules {
 
   bool may_be_era5_flux() const {
     if (!options_.is_flux() || times_.is_upward || times_.has_running_mean_history ||
-        !sparse_records_.empty()) {
+        !std::ranges::all_of(sparse_records_, &SparseRecord::has_only_file_evidence)) {
       return false;
     }
     // The flux of an hour has the stamp of its end.

@@ -108,14 +108,14 @@ std::vector<SparseRecord> list_sparse_records(const RecordTimes& times) {
                                ? run_length > 1 || do_methods_differ ||
                                      (is_at_end && median_days < kCalendarPeriodsDays.front())
                                : run_length > 2 && do_methods_differ;
-    // A series may continue with longer records, as a forecast does, or include a file of them.
-    const bool may_be_longer = (run_length > 2 && is_at_end) ||
-                               is_far(file_spacings_days[times.records[index].file_index]);
-    if (!is_longer && !may_be_longer) continue;
+    // A series may continue with longer records, as a forecast does.
+    const bool may_be_longer = run_length > 2 && is_at_end;
+    const bool has_sparse_file = is_far(file_spacings_days[times.records[index].file_index]);
+    if (!is_longer && !may_be_longer && !has_sparse_file) continue;
     const double span_days = stamps[std::min(stamp_index + 1, std::ssize(stamps) - 1)] -
                              stamps[std::max<int64_t>(stamp_index - 1, 0)];
-    records.push_back(
-        {index, spacing_days, std::max(spacing_days, span_days - spacing_days), !is_longer});
+    records.push_back({index, spacing_days, std::max(spacing_days, span_days - spacing_days),
+                       !is_longer, !is_longer && !may_be_longer});
   }
   return records;
 }

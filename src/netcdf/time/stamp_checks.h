@@ -13,6 +13,8 @@ struct SparseRecord {
   double spacing_days;     // To the nearest other stamp.
   double longer_gap_days;  // To the stamp on its other side, or else `spacing_days`.
   bool may_adjoin_gaps;    // It may as well have the length of most records.
+  // Only the spacing of its file suggests a longer record, which matters to a stamp at a limit.
+  bool has_only_file_evidence;
 };
 
 // The records of a part of the series that has a longer spacing than the median, such as monthly
