@@ -19,7 +19,7 @@ A sunrise may explain up to 35 W/m² per degree of distance: the local variation
 
 One cell of the file's land in the job's water made all unconfirmed zeros of a record missing, also those of a bay at night.
 
-**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the constant cells. If one of them is implausible in any record, they are land in all,
+**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the constant cells. If one of them is implausible in any record, they are land wherever no open water confirms them,
 and the remaining cells are judged without them. A series without such a cell keeps its bits.
 
 **Rejected.** Taking every zero of a varying cell for data: the files of one series may have different coasts.

@@ -1,10 +1,12 @@
 """Land that a file fills with zeros never becomes water."""
 
+import json
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray
+from support.harness import Client
 from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
@@ -310,6 +312,16 @@ def test_land_of_a_series_is_no_sunrise(solver: CommandSolver, file_count: int) 
     values = np.where(columns >= 3, sunlight, 0)
     fluxes = read_hourly_sunlight(solver, columns >= 2, values, file_count)
     assert fluxes[2] == pytest.approx(sunlight[0, 0, 2, 3], abs=1e-3)
+
+
+def test_land_of_a_series_keeps_its_zeros_in_a_night(solver: CommandSolver) -> None:
+    """A missing value would give the same flux there, but another identity of the job."""
+    columns = np.arange(30)
+    sunlight = np.reshape([0, 500], (-1, 1, 1, 1)) + np.zeros((5, 30))
+    read_hourly_sunlight(solver, columns >= 2, np.where(columns >= 3, sunlight, 0), file_count=1)
+    report = json.loads(Client().run("inputs", solver.directory / "job.toml", "--json").stdout)
+    # The job's two columns of land in both records, and the file's third one by day.
+    assert report["inputs"]["surface_heat_flux"]["values"]["missing_count"] == 5 * (2 + 3)
 
 
 def test_polar_night_of_a_series_stays_in_its_bay(solver: CommandSolver) -> None:

@@ -40,10 +40,11 @@ std::optional<size_t> SeriesLand::find_land() const {
   return land - points_.begin();
 }
 
-WaterMask SeriesLand::remove_land(WaterMask water) const {
+WaterMask SeriesLand::mark_land(WaterMask water) const {
   if (!find_land()) return water;
   for (size_t index = 0; index < points_.size(); ++index) {
-    if (points_[index].is_constant && points_[index].is_unconfirmed) water[index].wet_fraction = 0;
+    if (points_[index].is_constant && points_[index].is_unconfirmed)
+      water[index].is_land_of_file = true;
   }
   return water;
 }
@@ -223,6 +224,8 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
+    } else if (water_[index - first_index].is_land_of_file) {
+      continue;
     } else if (may_be_data(index, range)) {
       plausible_indexes.push_back(index);
       point.is_unconfirmed = true;

@@ -30,8 +30,8 @@ class SeriesLand {
   // Returns a constant point that is implausible.
   std::optional<size_t> find_land() const;
   // With such a point, the file's coast is wider than the job's. All constant, unconfirmed points
-  // are then land, and dry in the result.
-  WaterMask remove_land(WaterMask water) const;
+  // are then land, which stays missing in each record that does not confirm it.
+  WaterMask mark_land(WaterMask water) const;
 
  private:
   std::vector<Point> points_;
