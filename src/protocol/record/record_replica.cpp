@@ -24,6 +24,7 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kPromptPeriod{2};
+constexpr Intervals kBackupPromptPeriod{30};
 // The catalog never shows the end of a predecessor whose record is lost.
 constexpr Intervals kPredecessorPollPeriod{30};
 // The shortest time between two batches. Each costs every holder a call and an fsync.
@@ -198,7 +199,7 @@ void RecordReplica::handle_tick() {
   const bool has_view_changed = std::exchange(view_version_, view_version) != view_version;
   // After a pause, a prompt for the old frontier would replay slices that were saved meanwhile.
   if (maintained_at_ != kDistantPast && context_.runtime.has_elapsed(maintained_at_, kCallTimeout))
-    prompted_at_ = context_.runtime.get_time();
+    prompted_at_ = backup_prompted_at_ = context_.runtime.get_time();
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
   if (is_retry_due && (inputs_.is_copying() || !is_dormant())) {
     inputs_.request_missing_inputs();
@@ -305,6 +306,7 @@ void RecordReplica::advance() {
     // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
+  prompt_as_backup(/*may_prompt=*/exists && !is_acting);
   // Each update costs every holder a call and an fsync, so a dormant run's new copies share one.
   const bool is_batching = is_dormant() && repair_.has_active_copies() &&
                            !context_.runtime.has_elapsed(peers_updated_at_, kTickPeriod);
@@ -680,6 +682,29 @@ void RecordReplica::prompt_frontier() {
       !context_.runtime.restart_if_elapsed(prompted_at_, kPromptPeriod)) {
     return;
   }
+  send_prompt();
+}
+
+// The acting holder may be alive without a route to the frontier's owner, which alone detects a
+// stall.
+void RecordReplica::prompt_as_backup(bool may_prompt) {
+  const int saved_count = state_.get_saved_count();
+  const bool has_advanced = std::exchange(backup_saved_count_, saved_count) != saved_count;
+  const pb::RunSummary& summary = state_.get_summary();
+  const pb::Job& job = state_.get_job();
+  if (has_advanced || !may_prompt || !is_active(summary) || awaits_queue(summary) ||
+      !sync_.is_caught_up() || saved_count < job.retry_source().reused_slice_count() ||
+      (job.awaits_predecessor() && !context_.catalog.has_ended(job.predecessor_run_id()))) {
+    backup_prompted_at_ = context_.runtime.get_time();
+  }
+  if (!context_.runtime.restart_if_elapsed(backup_prompted_at_, kBackupPromptPeriod)) return;
+  if (job.awaits_predecessor()) return request_start();
+  if (!needs_cpu_class(job.problem()) && saved_count < std::ssize(state_.get_slices()))
+    send_prompt();
+}
+
+void RecordReplica::send_prompt() {
+  const int saved_count = state_.get_saved_count();
   pb::Envelope message = make_envelope(state_.get_run_id(), saved_count);
   message.mutable_progress()->set_saved_count(sync_.get_confirmed_count());
   message.mutable_progress()->set_definition_hash(state_.get_definition_hash());

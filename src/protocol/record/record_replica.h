@@ -117,6 +117,8 @@ class RecordReplica {
   std::optional<int64_t> compute_expiry_delay_ms() const;
   bool is_expiry_due() const { return compute_expiry_delay_ms().value_or(1) <= 0; }
   void prompt_frontier();
+  void prompt_as_backup(bool may_prompt);
+  void send_prompt();
   void request_start();
   void check_model_version(bool is_acting);
 
@@ -163,6 +165,8 @@ class RecordReplica {
   Instant start_requested_at_ = kDistantPast;
   Instant predecessor_polled_at_ = kDistantPast;
   Instant prompted_at_ = kDistantPast;
+  int backup_saved_count_ = 0;
+  Instant backup_prompted_at_ = context_.runtime.get_time();
   Instant maintained_at_ = kDistantPast;
   int thinned_count_ = 0;
   Instant thinned_at_ = kDistantPast;

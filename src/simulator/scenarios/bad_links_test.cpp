@@ -79,6 +79,36 @@ TEST_P(NodeLinkDefectTest, RunTakesAtMostAMinuteLongerThanWithoutTheNode) {
 INSTANTIATE_TEST_SUITE_P(AllDefects, NodeLinkDefectTest,
                          testing::Combine(testing::ValuesIn(kNodeLinkDefects), testing::Bool()));
 
+TEST(BadLinksTest, RunsCompleteIfTheirFirstHolderSharesNoRelayWithTheComputeNodes) {
+  constexpr int kStorageNodeCount = 4;
+  constexpr int kRunCount = 16;
+  Scenario scenario({.node_count = kStorageNodeCount,
+                     .problem = {.step_count = 40, .slice_count = 4, .tolerance = 0},
+                     .solve_duration = 200ms,
+                     .solve_slot_count = 2});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int count = 0; count < 2; ++count)
+    cluster.add_node({.solve_slot_count = 2, .role = pb::NODE_ROLE_COMPUTE});
+  scenario.get_loop().run_for(10s);
+  break_link(cluster, 0, 1, LinkDefect::kBroken);
+  for (const int compute_index : {kStorageNodeCount, kStorageNodeCount + 1}) {
+    for (int index = 1; index < kStorageNodeCount; ++index)
+      break_link(cluster, compute_index, index, LinkDefect::kBroken);
+  }
+  for (int index = 0; index < kRunCount; ++index) {
+    cluster.execute_request(scenario.get_node(2),
+                            make_submit_request(std::to_string(index), scenario.get_job()));
+  }
+  scenario.get_loop().run_for(3min);
+  for (int index = 0; index < kRunCount; ++index) {
+    const pb::ClientRequest request = make_get_request(compute_run_id(std::to_string(index)));
+    EXPECT_EQ(cluster.execute_request(scenario.get_node(2), request).run().state(),
+              pb::RUN_STATE_COMPLETE)
+        << "index=" << index;
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(BadLinksTest, NodeIsExcludedUntilItsLinksAreRepaired) {
   for (const int node_count : {3, 24}) {
     Scenario scenario({.node_count = node_count});
