@@ -10,7 +10,7 @@
 
 - The pass compares an XXH3 checksum, which the cache records when it checks the digests. Only a difference computes the digests, to name the file.
 - No pass precedes a solve, or follows a task that has not called the model. Threads share one. `serial` and `fetch` make one before they publish their result, and the repetitions of a sample one only if they differ.
-- A pass extends a node's solve, creation and validation timeouts. In a gang it counts as a wait, so no member appears slow.
+- A pass extends a node's solve, creation and validation timeouts. In a gang it is no part of the measured times, so no member appears slow, and the parts of a solve keep their length.
 - A host that may have read damage is ended. A worker's other errors are replaced by the damage, which is a local failure, and the node replaces the layer.
 
 **Cost.** A check of Python with NumPy (136 MB, 3,191 entries) takes 30 to 37 ms of CPU time instead of 7, and would take 123 with SHA-256. One of 930 MB in 28,588 entries takes 0.29 to 0.39 s

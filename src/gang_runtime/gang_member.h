@@ -22,6 +22,9 @@ class GangMember {
   void wait_for_input(const std::function<void()>& wait_for_part) {
     meter_.wait_for_input(wait_for_part);
   }
+  void exclude_duration(const std::function<void()>& hash_files) {
+    meter_.exclude_duration(hash_files);
+  }
 
  private:
   const FileDescriptor session_socket_;

@@ -88,6 +88,13 @@ void TaskMeter::wait_for_input(const std::function<void()>& wait_for_part) {
   deadline_s_ = get_steady_time_s() + remaining_timeout_s;
 }
 
+void TaskMeter::exclude_duration(const std::function<void()>& hash_files) {
+  const double communication_time_s = measurement_.communication_time_s();
+  wait_for_input(hash_files);
+  start_time_s_ += measurement_.communication_time_s() - communication_time_s;
+  measurement_.set_communication_time_s(communication_time_s);
+}
+
 void TaskMeter::finish_send(size_t size_bytes) {
   finish_communication();
   measurement_.set_sent_size_bytes(measurement_.sent_size_bytes() + size_bytes);

@@ -33,6 +33,9 @@ class TaskMeter {
   void finish_receive();
   // Calls `wait_for_part`, whose duration is no busy time and does not count toward the timeout.
   void wait_for_input(const std::function<void()>& wait_for_part);
+  // Likewise, but the duration is no part of the task either. The leader would otherwise take this
+  // fixed cost for that of the steps, and keep the parts of a solve short.
+  void exclude_duration(const std::function<void()>& hash_files);
   // Shows progress in the activity.
   void count_exchange();
 

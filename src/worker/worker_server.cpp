@@ -114,7 +114,7 @@ class WorkerServer {
       notice.set_is_hashing_bundle(true);
       std::ignore = channel_.write_response(notice);  // The request's response would fail too.
       const double start_time_s = get_steady_time_s();
-      gang_roles_.wait_for_input(hash_files);
+      gang_roles_.exclude_duration(hash_files);
       last_hash_time_s_ = get_steady_time_s() - start_time_s;
       notice.set_is_hashing_bundle(false);
       std::ignore = channel_.write_response(notice);

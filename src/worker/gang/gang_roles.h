@@ -19,6 +19,10 @@ class GangRoles {
   void wait_for_input(const std::function<void()>& wait_for_part) {
     member_ && *member_ ? (*member_)->wait_for_input(wait_for_part) : wait_for_part();
   }
+  // Calls `hash_files`, whose duration is no part of a member's task.
+  void exclude_duration(const std::function<void()>& hash_files) {
+    member_ && *member_ ? (*member_)->exclude_duration(hash_files) : hash_files();
+  }
 
  private:
   Result<std::unique_ptr<GangMember>> create_member(const pb::GangMemberSettings& settings);
