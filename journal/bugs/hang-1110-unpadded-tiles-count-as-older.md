@@ -6,6 +6,4 @@
 
 **Cause.** Its first fix omitted the files with shorter names from a launch.
 
-**Fix.** That of wrong-1111: no rule looks at a name's length.
-
-**Test.** `test_sampled_run_with_carried_files_may_have_forcing_for_each_launch`.
+**Open as hang-902.** That fix is reverted, so the job is refused with any number of tiles. The README's row and the expected failure of hang-902 cover it.

@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of hang-902 took a file of the preceding launch for older only if its name was shorter.
 
-**Fix.** A difference passes only if that launch has written one file, or only files that are named after the restart's step.
+**Fix.** That fix is reverted: every difference refuses the run.
 
 **Test.** `test_sampled_run_that_opens_a_stale_file_of_the_preceding_launch_is_refused`.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <regex>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,10 +14,6 @@ namespace {
 
 uint64_t compute_mask_key(const std::string& name) {
   return compute_evidence_key(mask_numbers(name));
-}
-
-bool has_number(const std::string& name, int64_t number) {
-  return std::regex_search(name, std::regex(fmt::format("(^|[^0-9])0*{}([^0-9]|$)", number)));
 }
 
 std::vector<LaunchFile> list_written_files(std::span<const LaunchFile> state) {
@@ -95,22 +90,6 @@ Result<bool> has_equal_written_files(const SplitCheckContext& context, const Lau
   Result<bool> is_equal =
       context.is_identical(list_written_files(files.state), list_written_files(others.state));
   return is_equal && *is_equal ? context.is_identical(files.outputs, others.outputs) : is_equal;
-}
-
-Result<bool> ignores_older_files(const SplitCheckContext& context, int64_t start_step,
-                                 int64_t end_step, const LaunchFiles& previous,
-                                 const LaunchFiles& files) {
-  for (const auto& [name, is_carried] : files.start_files) {
-    if (!is_carried && files.newest_start_file_count > 1 && !has_number(name, start_step))
-      return false;
-  }
-  const RepeatedLaunch launch{context, start_step, end_step, files, &previous};
-  const Result<LaunchFiles> others =
-      launch.run_without({.carried_keys = select_all_start_files(files).carried_keys});
-  RETURN_IF_ERROR(others);
-  Result<bool> is_equal = has_equal_written_files(context, files, *others);
-  remove_files(*others);
-  return is_equal;
 }
 
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,

@@ -24,13 +24,6 @@ bool has_carried_files(std::span<const LaunchFile> state);
 Result<bool> has_equal_written_files(const SplitCheckContext& context, const LaunchFiles& files,
                                      const LaunchFiles& others);
 
-// Whether the launch that has written `files` from the state of `previous` is shown to use no file
-// of an earlier step: `previous` has written one file, or only files that are named after
-// `start_step`, and the launch writes the same without the others. Fails if that launch does.
-Result<bool> ignores_older_files(const SplitCheckContext& context, int64_t start_step,
-                                 int64_t end_step, const LaunchFiles& previous,
-                                 const LaunchFiles& files);
-
 // Returns the name of a start file that the launch which has written `files` ignores, but uses once
 // carried files are gone, or else an empty string. `previous` is as LaunchRequest::previous.
 Result<std::string> find_displaced_file(const SplitCheckContext& context, int64_t start_step,

@@ -231,6 +231,8 @@ Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
   // The outcome depends on the role. A launch may overturn the one that the value suggests.
   difference = compare_with_role(CoordinateRole::kUnknown);
   RETURN_IF_ERROR(difference);
+  // A stored run of an earlier model version cannot declare launch_dependent_variables.
+  if (difference->empty() && !context.options.compares_every_restart) return difference;
   RETURN_IF_ERROR(difference->empty() ? mark_time_coordinates(context, split, outputs)
                                       : mark_constant_coordinates(context, split, outputs));
   return compare_outputs();

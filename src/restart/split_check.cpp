@@ -13,27 +13,6 @@
 namespace parareal::restart {
 namespace {
 
-// `slices` are two launches that differ from one launch as `refusal` says. A job that samples its
-// restarts may have inputs for each launch, so it is refused only if its choice of restart files
-// can be the cause.
-Result<void> refuse_inexact_restart(const SplitCheckContext& context, const LaunchChain& slices,
-                                    const OutputKinds& kinds, const std::string& refusal) {
-  const bool is_sampled = !context.options.compares_every_restart;
-  if (is_sampled) {
-    const Result<bool> is_ignored = ignores_older_files(context, slices.steps[1], slices.steps[2],
-                                                        slices.launches[0], slices.launches[1]);
-    if (!is_ignored && !is_probe_failure(is_ignored.error())) return is_ignored.error();
-    if (is_ignored && *is_ignored) return {};
-  }
-  RETURN_IF_ERROR(check_output_kinds(slices.outputs, kinds));
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}. If each launch needs inputs of its own, such as a year's forcing, {}",
-                    refusal,
-                    is_sampled ? "run a chain of continuations of one slice each, since the model "
-                                 "may read a restart file of an earlier step"
-                               : "set model.check_every_restart = false");
-}
-
 // A task has only its own start state, so it compares the restart at the end of its slice, which
 // has written `files`. A difference refuses that slice, since no run could continue its state.
 // `is_exact` says that the caller has compared that restart.
@@ -63,9 +42,16 @@ Result<void> compare_next_restart(const SplitCheckContext& context, size_t slice
     if (!refusal && is_probe_failure(refusal.error())) break;
     if (!refusal && is_model_error(refusal.error())) continue;
     RETURN_IF_ERROR(refusal);
-    if (!refusal->empty())
-      RETURN_IF_ERROR(refuse_inexact_restart(context, slices, kinds, *refusal));
-    evidence.next_restart.set_is_exact(refusal->empty());
+    if (!refusal->empty()) {
+      RETURN_IF_ERROR(check_output_kinds(slices.outputs, kinds));
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}. If each launch needs inputs of its own, such as a year's forcing, {}",
+                        *refusal,
+                        context.options.compares_every_restart
+                            ? "set model.check_every_restart = false"
+                            : "carry no file, or run a chain of continuations of one slice each");
+    }
+    evidence.next_restart.set_is_exact(true);
     break;
   }
   context.launched_step_count = step_count;
@@ -381,8 +367,8 @@ class SplitChecker {
   const int64_t divisor_;  // Of the steps at which the slices start with a restart.
 };
 
-// `restart` is the outcome of the preceding slice's compare_next_restart. Unless it is exact,
-// this compares the restart, which does not count as work.
+// `restart` is the outcome of the preceding slice's compare_next_restart. If its launches have
+// failed, this compares the restart, which does not count as work.
 Result<void> check_compared_restart(const SplitCheckContext& context, int slice_index,
                                     const LaunchChain& slice,
                                     const pb::RestartEvidence::NextRestart& restart) {

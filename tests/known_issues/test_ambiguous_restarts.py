@@ -32,12 +32,9 @@ def test_only_restarts_may_write_a_start_snapshot_with_a_constant_time(tmp_path:
 
 
 @known_issue("hang-902")
-def test_sampled_run_that_reads_a_carried_file_may_have_forcing_for_each_launch(
-    tmp_path: Path,
-) -> None:
-    script = """total=0; [ $1 = 0 ] || read total < restart_total
-if [ $1 = 0 ]; then echo 1 > restart_grid; else read grid < restart_grid || exit 3; fi
-echo $((total + ($1 / 4) * ($2 - $1))) > restart_total"""
+def test_sampled_run_with_carried_files_may_have_forcing_for_each_launch(tmp_path: Path) -> None:
+    script = """total=0; [ $1 = 0 ] || read total < restart_$1
+echo $((total + ($1 / 4) * ($2 - $1))) > restart_$2"""
     keys = {"state": ["restart_*"], "check_every_restart": False}
     job_path = write_job(tmp_path, script, {}, 12, 3, **keys)
     job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")

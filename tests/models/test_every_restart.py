@@ -78,17 +78,14 @@ def test_sampled_run_with_carried_files_need_not_launch_two_slices(tmp_path: Pat
     run_serial(job_path)
 
 
-@pytest.mark.parametrize("statement", ["", "echo 1 > restart_00$2.9; echo 1 > restart_00$2.10"])
-def test_sampled_run_with_carried_files_may_have_forcing_for_each_launch(
-    statement: str, tmp_path: Path
-) -> None:
-    script = f"""total=0; [ $1 = 0 ] || read total < restart_$1
-echo $((total + ($1 / 4) * ($2 - $1))) > restart_$2; {statement}"""
+def test_sampled_run_with_carried_files_refuses_a_late_dependence(tmp_path: Path) -> None:
+    script = ICE_SCRIPT.replace("< restart.txt", "< restart_$1").replace(
+        "restart.txt", "restart_$2"
+    )
     keys = {"state": ["restart_*"], "check_every_restart": False}
-    job_path = write_job(tmp_path, script, {}, 16, 4, **keys)
-    job_path.write_text(f"step_multiple = 2\n{job_path.read_text()}")
-    run_serial(job_path)
-    assert (tmp_path / "result/slice_00003/state/restart_16").read_text() == "24\n"
+    job_path = write_job(tmp_path, script, {}, 12, 6, **keys)
+    error = run_serial(job_path, exit_code=2, **UNISOLATED_ENVIRONMENT)
+    assert "with a restart at step 8 differ" in error
 
 
 @pytest.mark.parametrize(
