@@ -19,8 +19,7 @@ A sunrise may explain up to 35 W/m² per degree of distance: the local variation
 
 One cell of the file's land in the job's water made all unconfirmed zeros of a record missing, also those of a bay at night.
 
-**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the constant cells. If one of them is implausible in any record, they are land wherever no open water confirms them,
-and the remaining cells are judged without them. A series without such a cell keeps its bits.
+**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the cells that vary, and these are judged without the constant ones. That only restores zeros.
 
 **Rejected.** Taking every zero of a varying cell for data: the files of one series may have different coasts.
 
@@ -28,6 +27,9 @@ and the remaining cells are judged without them. A series without such a cell ke
 
 **No fix for a bay that is 0 in every record,** as in a steady flux or a polar night. Take the file of `test_night_reaches_a_bay_beside_a_wider_coast`. Its producer's land either includes the
 four western cells of the bay, or these are water at night. Both producers write the same bytes, and the coast is wider than the job's in both. The true fluxes differ, so no rule is right for both.
-A key could tell them apart only by listing cells, which is what missing values in the file do. The reader uses the nearest flux, which lies within a sunrise of 0, because the zero was plausible.
+A key could tell them apart only by listing cells, which is what missing values in the file do. The reader uses the nearest flux.
+
+The same holds with the job's own coast if one true zero is implausible, as ice beside water of over 0.5 °C in every record, or in a separate sea that has only zeros: a file with land there has the same bytes.
+0.5.0 read those as data, and the file with land wrongly. The nearest value may then be that of another sea. Missing values on the file's land, with `missing_value = []`, give both files their true reading.
 
 **Test.** `test_night_of_a_series_reaches_a_bay_beside_a_wider_coast` and `test_polar_night_of_a_series_stays_in_its_bay`.

@@ -22,7 +22,7 @@ WaterMask make_conversion_mask(const OceanField& field, const InputPlan& plan,
     land.add_records(batch.values->series_land);
     record_count += batch.records.size();
   }
-  return land.mark_land(mask);
+  return land.mark_water(mask);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ constexpr double kMaxUnconfirmedJumpK = 0.5;
 constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 // The same for a mean of at least a day, at the edge of the polar night.
 constexpr double kMaxPolarGradientWM2PerDegree = 7;
+constexpr double kPolarCircleDegrees = 66;
 
 }  // namespace
 
@@ -24,7 +25,6 @@ void SeriesLand::add_records(const SeriesLand& other) {
   if (other.points_.empty()) points_.clear();
   for (size_t index = 0; index < points_.size(); ++index) {
     points_[index].is_constant &= other.points_[index].is_constant;
-    points_[index].is_unconfirmed |= other.points_[index].is_unconfirmed;
     points_[index].is_implausible |= other.points_[index].is_implausible;
   }
 }
@@ -40,12 +40,9 @@ std::optional<size_t> SeriesLand::find_land() const {
   return land - points_.begin();
 }
 
-WaterMask SeriesLand::mark_land(WaterMask water) const {
-  if (!find_land()) return water;
-  for (size_t index = 0; index < points_.size(); ++index) {
-    if (points_[index].is_constant && points_[index].is_unconfirmed)
-      water[index].is_land_of_file = true;
-  }
+WaterMask SeriesLand::mark_water(WaterMask water) const {
+  for (size_t index = 0; index < points_.size(); ++index)
+    water[index].is_water_of_file = !points_[index].is_constant;
   return water;
 }
 
@@ -160,15 +157,20 @@ bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_ran
   const double sunrise_change =
       (is_daily ? kMaxPolarGradientWM2PerDegree : kMaxSunriseGradientWM2PerDegree) * cell_degrees *
       static_cast<double>(radius);
-  return record_range.measure_distance(value_) >= 0 &&
-         range.measure_distance(value_) <=
-             std::min(sunrise_change, record_range.maximum - record_range.minimum);
+  // An almost uniform flux has no sunrise, unless it is that of the few cells that are lit.
+  const bool may_be_dark = water_[point].is_water_of_file ||
+                           std::abs(grid_[kLatitude][point / nx]) > kPolarCircleDegrees;
+  const double distance = range.measure_distance(value_);
+  return record_range.measure_distance(value_) >= 0 && distance <= sunrise_change &&
+         (may_be_dark || distance <= record_range.maximum - record_range.minimum);
 }
 
 bool LandValueLocator::may_be_data(size_t index, const ValueRange& record_range) const {
   if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_range);
+  const double max_jump_k =
+      water_[index % water_.size()].is_water_of_file ? kMaxLandValueJumpK : kMaxUnconfirmedJumpK;
   return type_.quantity == Quantity::kTemperature &&
-         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
+         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= max_jump_k;
 }
 
 std::string LandValueLocator::format_position(size_t index) const {
@@ -192,6 +194,15 @@ bool LandValueLocator::is_data(size_t index) const {
          });
 }
 
+void LandValueLocator::extend_plausible_cells(std::set<size_t>& enclosed_indexes,
+                                              std::vector<size_t>& plausible_indexes) const {
+  for (size_t count = 0; count < plausible_indexes.size() && !enclosed_indexes.empty(); ++count) {
+    for (const size_t neighbour : list_neighbours(plausible_indexes[count])) {
+      if (enclosed_indexes.erase(neighbour) > 0) plausible_indexes.push_back(neighbour);
+    }
+  }
+}
+
 Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
                                                     std::span<double> values) const {
   // As the sunlight of a night.
@@ -203,17 +214,19 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
   for (size_t index = first_index; index < first_index + water_.size(); ++index)
     range.add_value(get_known_value(index));
   std::vector<size_t> plausible_indexes;
-  std::optional<size_t> land_index;
+  std::vector<size_t> land_indexes;
+  std::set<size_t> enclosed_indexes;  // No other value lies beside them.
+  const bool is_surface_temperature = type_.quantity == Quantity::kTemperature && !type_.has_depth;
   std::vector<SeriesLand::Point> points(water_.size(), {.is_constant = false});
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
         !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
       continue;
     }
-    SeriesLand::Point& point = points[index - first_index];
-    point.is_constant = !is_open_water(index);
+    points[index - first_index].is_constant = !is_open_water(index);
     if (is_uniform_flux || is_data(index)) {
       values[index] = unmasked_.values[index];
+      if (is_surface_temperature) plausible_indexes.push_back(index);
       if (type_.quantity == Quantity::kTemperature &&
           measure_distance_from_neighbours(index, /*includes_levels=*/true) > kMaxLandValueJumpK) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -224,25 +237,32 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
-    } else if (water_[index - first_index].is_land_of_file) {
-      continue;
     } else if (may_be_data(index, range)) {
       plausible_indexes.push_back(index);
-      point.is_unconfirmed = true;
+    } else if (is_surface_temperature &&
+               std::isnan(measure_distance_from_neighbours(index, /*includes_levels=*/false))) {
+      enclosed_indexes.insert(index);
     } else {
-      land_index = index;
-      point.is_unconfirmed = point.is_implausible = true;
+      land_indexes.push_back(index);
     }
   }
-  // A file without land in the job's water has the job's coast and floor.
-  if (!land_index) {
-    for (const size_t index : plausible_indexes) values[index] = unmasked_.values[index];
-  } else if (type_.has_depth && !plausible_indexes.empty()) {
+  extend_plausible_cells(enclosed_indexes, plausible_indexes);
+  std::ranges::copy(enclosed_indexes, std::back_inserter(land_indexes));
+  // A file without land in the job's water has the job's coast and floor. Land says nothing about a
+  // cell that other records show as water, unless it is such a cell too, as if two coasts differ.
+  const auto is_water = [&](size_t index) { return water_[index - first_index].is_water_of_file; };
+  const bool has_fixed_coast = std::ranges::none_of(land_indexes, is_water);
+  for (const size_t index : plausible_indexes) {
+    if (land_indexes.empty() || (has_fixed_coast && is_water(index)))
+      values[index] = unmasked_.values[index];
+  }
+  if (type_.has_depth && !land_indexes.empty() && !plausible_indexes.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "in the job's water, the land_value seems to mark land at {}, but may be a "
                       "temperature at {}. Replace the key land_value: missing_value with that "
                       "value makes all such cells missing, and missing_value = [] makes them data",
-                      format_position(*land_index), format_position(plausible_indexes.front()));
+                      format_position(land_indexes.back()),
+                      format_position(plausible_indexes.front()));
   }
   return SeriesLand(std::move(points));
 }

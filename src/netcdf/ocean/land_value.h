@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -16,8 +17,7 @@ class SeriesLand {
  public:
   struct Point {
     bool is_constant = true;      // It has the value in every record.
-    bool is_unconfirmed = false;  // In some record, no open water confirms the value as data.
-    bool is_implausible = false;  // In some record, it also does not fit the values around it.
+    bool is_implausible = false;  // An undeclared zero does not fit the values around it.
   };
 
   SeriesLand() = default;
@@ -29,9 +29,8 @@ class SeriesLand {
   bool has_candidates() const;
   // Returns a constant point that is implausible.
   std::optional<size_t> find_land() const;
-  // With such a point, the file's coast is wider than the job's. All constant, unconfirmed points
-  // are then land, which stays missing in each record that does not confirm it.
-  WaterMask mark_land(WaterMask water) const;
+  // Sets is_water_of_file at the points that are not constant.
+  WaterMask mark_water(WaterMask water) const;
 
  private:
   std::vector<Point> points_;
@@ -71,6 +70,9 @@ class LandValueLocator {
   bool is_data(size_t index) const;
   bool may_be_data(size_t index, const ValueRange& record_range) const;
   bool continues_flux(size_t index, const ValueRange& record_range) const;
+  // Moves those of `enclosed_indexes` that connect to `plausible_indexes` into that list.
+  void extend_plausible_cells(std::set<size_t>& enclosed_indexes,
+                              std::vector<size_t>& plausible_indexes) const;
   double get_known_value(size_t index) const;
   Result<SeriesLand> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;

@@ -1,0 +1,13 @@
+# A frozen fjord gets the temperature of another sea
+
+**Found by** an independent test of `land_value`, run by a model. 0.5.0 read the file correctly, and the bug was never released.
+
+**Symptom.** With the job's own coast, a fjord at 0 °C was restored to the 6 °C of a sea beyond the land.
+
+**Cause.** A zero with no other value beside it counted as implausible.
+
+**Fix.** Such a cell of a surface temperature is plausible if it connects to a plausible or confirmed one. A cell that has another value in some record may lie 2 K from those beside it.
+
+**Cost.** If the files of a series have different coasts, land beside water of up to 2 °C is 0 °C. The forms that remain are those of [input-232](input-232-land-value-loses-night-in-bays.md).
+
+**Test.** `test_frozen_fjord_stays_frozen_beside_a_warm_sea` in `tests/netcdf/test_land_values.py`.
