@@ -4,10 +4,12 @@
 
 **Symptom.** A run of 0.4.0 had lost both copies of its last saved slice's start state. `model attach` failed with the advice to run `model attach`, and the run stayed stalled.
 
-**Cause.** The check of the model always solved the last saved slice.
+**Cause.** The check of the model solves the last saved slice.
 
-**Fix.** It solves the last slice whose start state a live node has. For slice 0, the model computes that state, which must have the certified digest.
+**Attempt.** The check solved the last slice whose start state a live node had. That resumed the run, but also accepted a model that differs only in later steps
+([wrong-1130](wrong-1130-attach-accepts-another-model.md)), so it was undone.
 
-**Cost.** Each lost state takes about 12 s to rule out. An earlier slice is weaker evidence if the model differs only in later steps; a recomputed slice is still compared with its certificate.
+**Still open.** A sound check must regenerate the lost state with the candidate model. In an iterating run, that is a replay of the iteration, which nodes do only with a model that the record already has.
+A replay with a model that is not yet attached was not built.
 
-**Test.** `test_earlier_slice_checks_the_model_if_later_start_states_are_lost`.
+**Test.** `test_model_is_attached_although_the_last_start_state_is_lost`, which is expected to fail.

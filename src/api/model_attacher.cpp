@@ -5,7 +5,6 @@
 #include "api/node_client.h"
 #include "api/predecessor_reader.h"
 #include "job/job_json.h"
-#include "protocol/requests/pending_blob.h"
 #include "scheme/problem/task.h"
 #include "scheme/selection/model_id.h"
 
@@ -29,10 +28,6 @@ Result<void> check_attachable_run(const pb::RunStatus& run) {
                     run.run_id());
 }
 
-bool has_output(const pb::TaskResult& result, int index, const pb::Blob& blob) {
-  return index < result.outputs_size() && result.outputs(index).digest() == blob.digest();
-}
-
 class Attachment : public std::enable_shared_from_this<Attachment> {
  public:
   Attachment(Backend& backend, pb::ModelBundle bundle, Callback<pb::RunStatus> callback)
@@ -53,7 +48,9 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
     };
   }
 
-  const pb::Certificate& get_certificate() const { return run_.slices(slice_index_).certificate(); }
+  const pb::Certificate& get_last_certificate() const {
+    return run_.slices().rbegin()->certificate();
+  }
 
   void check_run(const pb::ClientResponse& answer) {
     run_ = answer.run();
@@ -72,55 +69,25 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
     bundle_.set_is_attached(true);
     if (run_.is_queued()) return store_bundle();
     *run_.mutable_job()->mutable_problem()->mutable_model()->mutable_bundle() = bundle_;
-    slice_index_ = run_.slices_size() - 1;
+    unfetched_digests_ = {get_last_certificate().start_state().digest()};
     for (const pb::ModelInput& input : run_.job().problem().model().inputs())
       unfetched_digests_.push_back(input.blob().digest());
     fetch_next_blob({});
   }
 
   void fetch_next_blob(const pb::ClientResponse& /*previous_answer*/) {
-    if (unfetched_digests_.empty()) return fetch_start_state();
-    const Digest digest = std::move(unfetched_digests_.back());
-    unfetched_digests_.pop_back();
-    fetch_blob(digest, bind_step(&Attachment::fetch_next_blob));
-  }
-
-  void fetch_blob(const Digest& digest, Callback<pb::ClientResponse> handle_answer) {
+    if (unfetched_digests_.empty()) return validate_job();
     pb::ClientRequest request;
     request.mutable_fetch_blob()->set_run_id(run_.run_id());
-    request.mutable_fetch_blob()->set_digest(digest);
+    request.mutable_fetch_blob()->set_digest(unfetched_digests_.back());
     request.mutable_fetch_blob()->set_is_retained(true);
-    send_node_request(backend_, request, std::move(handle_answer));
-  }
-
-  // Only the attached model could recompute a lost start state, so an earlier slice replaces it.
-  void fetch_start_state() {
-    while (slice_index_ > 0 && run_.slices(slice_index_).is_start_state_released()) --slice_index_;
-    if (slice_index_ == 0) {
-      return backend_.solve_task(run_.job(), make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}),
-                                 bind_step(&Attachment::check_initial_state));
-    }
-    const auto handle_answer = [self =
-                                    shared_from_this()](const Result<pb::ClientResponse>& answer) {
-      if (answer) return self->validate_job();
-      const std::string& message = answer.error().message;
-      const bool is_lost = message.find(kMissingModelDescription) != std::string::npos;
-      // A new attempt would begin with the last slice again, so this one waits for a pending blob.
-      if (!is_lost && !message.ends_with(kPendingBlobDescription))
-        return self->callback_(answer.error());
-      if (is_lost) --self->slice_index_;
-      self->fetch_start_state();
-    };
-    fetch_blob(get_certificate().start_state().digest(), handle_answer);
-  }
-
-  void check_initial_state(const pb::TaskResult& result) {
-    has_output(result, 0, get_certificate().start_state()) ? validate_job() : refuse_model(result);
+    unfetched_digests_.pop_back();
+    send_node_request(backend_, request, bind_step(&Attachment::fetch_next_blob));
   }
 
   // Only the iteration needs the coarse solvers, which a fine solve does not test.
   void validate_job() {
-    if (run_.state() != pb::RUN_STATE_RUNNING) return solve_slice();
+    if (run_.state() != pb::RUN_STATE_RUNNING) return solve_last_slice();
     Result<pb::Job> job = parse_job(format_submittable_job(run_.job()));
     if (!job) return callback_(job.error());
     *job->mutable_problem()->mutable_model()->mutable_bundle() = bundle_;
@@ -130,33 +97,32 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   void check_coarse_version(const CompletedProblem& completed) {
     const std::string& version = completed.problem.model().coarse_version();
     const std::string expected_version = get_declared_coarse_version(run_.job().problem());
-    if (version == expected_version) return solve_slice();
+    if (version == expected_version) return solve_last_slice();
     callback_(make_error(ErrorCode::kConflict,
                          "the model has coarse_version={:?}; expected {:?}, as run {} has", version,
                          expected_version, run_.run_id()));
   }
 
-  void solve_slice() {
-    const pb::Certificate& certificate = get_certificate();
+  void solve_last_slice() {
+    const pb::Certificate& certificate = get_last_certificate();
     backend_.solve_task(run_.job(),
                         make_fine_task(certificate.slice_index(), certificate.start_state()),
                         bind_step(&Attachment::check_output));
   }
 
   void check_output(const pb::TaskResult& result) {
-    const pb::Certificate& certificate = get_certificate();
-    if (has_output(result, 0, certificate.output()) &&
-        (!certificate.has_diagnostics() || has_output(result, 1, certificate.diagnostics()))) {
+    const pb::Certificate& certificate = get_last_certificate();
+    const auto has_output = [&](int index, const pb::Blob& blob) {
+      return index < result.outputs_size() && result.outputs(index).digest() == blob.digest();
+    };
+    if (has_output(0, certificate.output()) &&
+        (!certificate.has_diagnostics() || has_output(1, certificate.diagnostics()))) {
       return store_bundle();
     }
-    refuse_model(result);
-  }
-
-  void refuse_model(const pb::TaskResult& result) {
     callback_(make_error(ErrorCode::kConflict,
                          "the model does not reproduce slice_index={} of run {}: {}; expected the "
                          "files, libraries and variables with which the run began",
-                         slice_index_, run_.run_id(),
+                         certificate.slice_index(), run_.run_id(),
                          result.failure().empty() ? "it gives other bits" : result.failure()));
   }
 
@@ -180,7 +146,6 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   const Callback<pb::RunStatus> callback_;
   pb::RunStatus run_;
   std::vector<Digest> unfetched_digests_;
-  int slice_index_ = 0;  // Of the slice that the model must reproduce.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 """Runs and states that were stored without the information that a later check needs."""
 
+import json
 import tomllib
 
 import pytest
@@ -49,4 +50,25 @@ def test_old_restart_file_accepts_other_values_of_its_only_component(client, tmp
     continue_file(0.1, exit_code=0)
     process = continue_file(0.2, exit_code=None)
     assert process.returncode == 0 or "would drop the other component" in process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("hang-1040")
+def test_model_is_attached_although_the_last_start_state_is_lost(tmp_path):
+    runs = json.loads((RELEASE_DIRECTORY / "0.4.0.json").read_text())["runs"]
+    statuses = {run["status"]["name"]: run["status"] for run in runs}
+    run_id = statuses["plugin-data-means-unfinished"]["run_id"]
+    extract_archive(RELEASE_DIRECTORY / "0.4.0.tar.xz", tmp_path)
+    source = (tmp_path / "models").rename(tmp_path / "source")
+    for path in tmp_path.glob("cluster/*/node.toml"):
+        lines = [line for line in path.read_text().splitlines() if "heartbeat_interval" not in line]
+        path.write_text("\n".join(["heartbeat_interval_ms = 200", *lines]))
+    with start_stored_cluster(tmp_path) as cluster:
+        cluster.run("status", run_id)
+        digest = cluster.list_slices(run_id)[-1]["start_sha256"]
+        for path in tmp_path.glob(f"cluster/*/data/blobs/{digest}*"):
+            path.unlink()
+        arguments = ["model", "attach", run_id, source / "heater.so", "--retry-timeout", 1]
+        process = cluster.run(*arguments, exit_code=None)
+    assert process.returncode == 0 or digest in process.stderr, process.stderr
     assert_promise(process.returncode == 0, process.stderr)

@@ -1,7 +1,6 @@
 """Plug-in runs that 0.4.0 stored without their models."""
 
 import json
-import re
 import shutil
 
 import pytest
@@ -55,23 +54,6 @@ def test_unfinished_run_waits_for_a_model_that_reproduces_its_last_slice(source,
         keys = {"steps": 576, "slices": 2, "model": {}, "continue_from": run_id}
         later_status = cluster.read_json("run", write_job(tmp_path / "job.toml", **keys))
         assert later_status["bundle_sha256"] == status["bundle_sha256"]
-
-
-def test_earlier_slice_checks_the_model_if_later_start_states_are_lost(source, tmp_path):
-    run = RUNS["plugin-data-means-unfinished"]
-    run_id = run["status"]["run_id"]
-    for path in tmp_path.glob("cluster/*/node.toml"):
-        text = re.sub(r"(?m)^heartbeat_interval_ms = .*\n", "", path.read_text())
-        path.write_text(f"heartbeat_interval_ms = 200\n{text}")
-    with start_stored_cluster(tmp_path) as cluster:
-        cluster.run("status", run_id)
-        slices = cluster.list_slices(run_id)
-        for lost_slice in slices[-2:]:
-            for path in tmp_path.glob(f"cluster/*/data/blobs/{lost_slice['start_sha256']}*"):
-                path.unlink()
-        cluster.run("model", "attach", run_id, source / "heater.so")
-        events = cluster.get_accepted_events(run_id)
-        assert [event["sha256"] for event in events] == run["slice_sha256s"]
 
 
 def test_retry_without_a_model_names_the_remedy(source, tmp_path):

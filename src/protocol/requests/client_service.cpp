@@ -368,7 +368,7 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   if (!request->may_replay()) {
     loss_description += "it is an input of the job";
   } else if (awaits_model(context_.membership, run.job().problem())) {
-    loss_description += fmt::format("{} {} PATH`", kMissingModelDescription, run.run_id());
+    loss_description += fmt::format("the run needs `parareal model attach {} PATH`", run.run_id());
   } else if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
     loss_description += failure->message();
   } else {

@@ -10,7 +10,5 @@ inline constexpr std::string_view kPendingBlobDescription = "is being fetched or
 // a node with space, even one that they were not configured with.
 inline constexpr std::string_view kOversizedBlobDescription =
     "exceeds the free disk space of this node";
-// Is part of the message for a lost state whose run has no model with which to recompute it.
-inline constexpr std::string_view kMissingModelDescription = "the run needs `parareal model attach";
 
 }  // namespace parareal
