@@ -7,7 +7,7 @@ That took a deadline, a continuation that only one cluster had queued, or an ori
 
 **Cause.** The merge compared hashes of the whole stored jobs, with the fields that depend on the time or the release of a submission.
 
-**Fix.** Two started jobs are equal if their problem digests, their inherited bounds and the fields that a repeated request ID compares are. The merged job lists the unfinished ancestors of both,
-since a predecessor may have been complete at only one submission.
+**Fix.** Two started jobs are equal if their problem digests, their inherited bounds, their [predecessors and ancestors](wrong-1132-merge-joins-a-new-chain.md) and the fields that a repeated request ID compares are.
+[loss-1134](loss-1134-merge-of-two-model-versions.md) has what remains.
 
-**Tests.** `RunMergeTest.TimeAndReleaseOfASubmissionDoNotChangeItsJob` and `CompletionInAnotherClusterKeepsTheUnfinishedAncestors`.
+**Test.** `RunMergeTest.TimeAndReleaseOfASubmissionDoNotChangeItsJob`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "scheme/problem/problem.h"
 
@@ -52,6 +53,61 @@ void restore_link(const EvidenceById& all_evidence, const RecoveredRuns& runs, R
   }
 }
 
+// Whether the ID now means another submission or job than in the cluster of `rank`.
+bool is_left_out(const ClusterView& view, int rank, const RecoveredRun& kept,
+                 const EvidenceById& all_evidence) {
+  const int64_t time_ms = get_submission_time_ms(view.value);
+  if (time_ms == 0 || time_ms == get_submission_time_ms(kept.value)) return false;
+  return !view.value.has_definition() || !kept.value.has_definition() ||
+         !is_same_record({rank, &view.value.definition()},
+                         {kept.source_rank, &kept.value.definition()}, all_evidence);
+}
+
+// Returns the ID of the ancestor that had `run_id` in the cluster of `rank`. An incomplete one that
+// is left out gets a tombstone, through which its failure and those of its retries still apply.
+std::string relink_ancestor(const std::string& run_id, int rank, const EvidenceById& all_evidence,
+                            RecoveredRuns& runs) {
+  const auto evidence = all_evidence.find(run_id);
+  if (evidence == all_evidence.end() || !evidence->second.contains(rank)) return run_id;
+  const ClusterView view = merge_cluster_view(evidence->second.at(rank));
+  if (!is_left_out(view, rank, runs.at(run_id), all_evidence)) return run_id;
+  std::string replacement_id = compute_replacement_id(run_id);
+  if (view.value.summary().state() == pb::RUN_STATE_COMPLETE) return replacement_id;
+  pb::RunSummary& tombstone = *runs[replacement_id].value.mutable_summary();
+  if (!tombstone.is_deleted()) {
+    tombstone.set_run_id(replacement_id);
+    tombstone.set_version(view.value.summary().version() + 1);
+    tombstone.set_state(pb::RUN_STATE_CANCELLED);
+    tombstone.set_is_deleted(true);
+    *tombstone.mutable_holders() = view.value.summary().holders();
+  }
+  for (const std::string& code :
+       {find_disproof(view).code(), get_disproving_failure_code(view.value)}) {
+    if (extends_disproof(code, tombstone.disproving_failure_code()))
+      tombstone.set_disproving_failure_code(code);
+  }
+  return replacement_id;
+}
+
+void relink_ancestors(const EvidenceById& all_evidence, RecoveredRuns& runs, RecoveredRun& run) {
+  if (run.value.definition().job().unfinished_ancestors().empty()) return;
+  pb::RunDefinition& definition = *run.value.mutable_definition();
+  for (pb::UnfinishedAncestor& ancestor : *definition.mutable_job()->mutable_unfinished_ancestors())
+    ancestor.set_run_id(relink_ancestor(ancestor.run_id(), run.source_rank, all_evidence, runs));
+  // Another cluster's version of the run still has the IDs that an earlier merge has replaced.
+  for (const OtherVersion& version : run.other_versions) {
+    const pb::RunDefinition& other = version.value.definition();
+    if (other.submitted_at_ms() != definition.submitted_at_ms()) continue;
+    for (auto& ancestor : *definition.mutable_job()->mutable_unfinished_ancestors()) {
+      for (const pb::UnfinishedAncestor& named : other.job().unfinished_ancestors()) {
+        if (ancestor.run_id() != compute_replacement_id(named.run_id())) continue;
+        ancestor.set_run_id(
+            relink_ancestor(named.run_id(), version.source_rank, all_evidence, runs));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& runs) {
@@ -65,7 +121,13 @@ void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& ru
       run.has_lost_predecessor = true;
       run.value.mutable_definition()->mutable_job()->set_predecessor_run_id(
           compute_replacement_id(predecessor_id));
+      // A job of release 0.5.0 names its ancestor only as its predecessor.
+      if (const pb::Job& job = run.value.definition().job();
+          !job.lists_ancestors() && !job.awaits_predecessor()) {
+        relink_ancestor(predecessor_id, run.source_rank, all_evidence, runs);
+      }
     }
+    relink_ancestors(all_evidence, runs, run);
   }
 }
 

@@ -18,6 +18,11 @@ bool has_same_problem(const pb::Job& first, const pb::Job& second) {
   return compute_problem_digest(first.problem()) == compute_problem_digest(second.problem());
 }
 
+bool is_same_link(const std::string& first_id, const std::string& second_id) {
+  return first_id == second_id || first_id == compute_replacement_id(second_id) ||
+         second_id == compute_replacement_id(first_id);
+}
+
 // Neither job is provisional. Ignores the links that an earlier recovery may have replaced.
 bool is_same_started_job(pb::Job first, pb::Job second) {
   for (pb::Job* job : {&first, &second}) {
@@ -26,7 +31,11 @@ bool is_same_started_job(pb::Job first, pb::Job second) {
     job->mutable_retry_source()->clear_reused_slice_count();
   }
   return has_same_problem(first, second) && has_same_submitted_fields(first, second) &&
-         first.inherited_error_bound() == second.inherited_error_bound();
+         first.inherited_error_bound() == second.inherited_error_bound() &&
+         is_same_link(first.predecessor_run_id(), second.predecessor_run_id()) &&
+         std::ranges::equal(first.unfinished_ancestors(), second.unfinished_ancestors(),
+                            is_same_link, &pb::UnfinishedAncestor::run_id,
+                            &pb::UnfinishedAncestor::run_id);
 }
 
 // Whether a cluster with `stored_job` would take `provisional_job` for a repeated submission.

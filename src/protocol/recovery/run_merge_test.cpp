@@ -89,13 +89,17 @@ TEST_F(RunMergeTest, TimeAndReleaseOfASubmissionDoNotChangeItsJob) {
   EXPECT_TRUE(merge_evidence().has_other_job);
 }
 
-TEST_F(RunMergeTest, CompletionInAnotherClusterKeepsTheUnfinishedAncestors) {
-  pb::Register running = make_register(1);
-  running.mutable_definition()->mutable_job()->add_unfinished_ancestors()->set_run_id("spin-up");
-  add_record(running, {}, /*is_recovered=*/true);
+TEST_F(RunMergeTest, OtherPredecessorOrAncestorsMakeAnotherJob) {
+  pb::Job& job = *add_record(make_register(1), {}, /*is_recovered=*/true)
+                      .mutable_decided()
+                      ->mutable_definition()
+                      ->mutable_job();
   add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
-  EXPECT_EQ(get_merged_state(), pb::RUN_STATE_COMPLETE);
-  EXPECT_EQ(merge_evidence().value.definition().job().unfinished_ancestors_size(), 1);
+  job.set_predecessor_run_id("spin-up");
+  EXPECT_TRUE(merge_evidence().has_other_job);
+  job.clear_predecessor_run_id();
+  job.add_unfinished_ancestors()->set_run_id("spin-up");
+  EXPECT_TRUE(merge_evidence().has_other_job);
 }
 
 TEST_F(RunMergeTest, OnlyAnotherClusterRaisesTheFinalSavedCount) {

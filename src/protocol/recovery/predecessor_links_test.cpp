@@ -1,0 +1,73 @@
+#include "protocol/recovery/predecessor_links.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace parareal {
+namespace {
+
+class PredecessorLinksTest : public testing::Test {
+ protected:
+  // `submitted_at_ms` also distinguishes the jobs.
+  pb::Register& add_run(int rank, const std::string& run_id, int submitted_at_ms,
+                        const std::string& failure_code = "") {
+    pb::Register& value = *records_.emplace_back().mutable_stored()->mutable_decided();
+    value.mutable_summary()->set_run_id(run_id);
+    value.mutable_summary()->set_version(2);
+    value.mutable_summary()->set_state(failure_code.empty() ? pb::RUN_STATE_CANCELLED
+                                                            : pb::RUN_STATE_FAILED);
+    value.mutable_failure()->set_code(failure_code);
+    value.mutable_definition()->set_submitted_at_ms(submitted_at_ms);
+    value.mutable_definition()->mutable_job()->mutable_problem()->set_step_count(submitted_at_ms);
+    evidence_[run_id]
+        .try_emplace(rank, rank == 0 ? &recovered_ : &original_)
+        .first->second.records.push_back(&records_.back());
+    return value;
+  }
+
+  void add_continuation(int rank, const std::string& ancestor_id) {
+    pb::Job& job = *add_run(rank, "next", 9).mutable_definition()->mutable_job();
+    job.add_unfinished_ancestors()->set_run_id(ancestor_id);
+  }
+
+  // Returns the merged register of the continuation's ancestor.
+  pb::Register merge_ancestor() const {
+    RecoveredRuns runs;
+    for (const auto& [run_id, evidence] : evidence_)
+      runs[run_id] = merge_run(evidence, 1, evidence_);
+    check_predecessor_links(evidence_, runs);
+    return runs.at(runs.at("next").value.definition().job().unfinished_ancestors(0).run_id()).value;
+  }
+
+ private:
+  const SourceCluster recovered_{.id = 3, .ancestor_ids = {1}, .has_members = true, .rank = 0};
+  const SourceCluster original_{.has_members = true, .rank = 1};
+  std::deque<pb::DirectoryInventory::Record> records_;
+  EvidenceById evidence_;
+};
+
+TEST_F(PredecessorLinksTest, AncestorThatIsLeftOutKeepsItsDisproof) {
+  add_run(0, "first", 1);
+  add_run(1, "first", 2, "nondeterministic_model");
+  add_continuation(1, "first");
+  EXPECT_EQ(merge_ancestor().summary().disproving_failure_code(), "nondeterministic_model");
+}
+
+TEST_F(PredecessorLinksTest, FailureOfAnotherJobWithTheAncestorsIdDoesNotApply) {
+  add_run(0, "first", 1, "nondeterministic_model");
+  add_run(1, "first", 2);
+  add_continuation(1, "first");
+  EXPECT_TRUE(merge_ancestor().summary().is_deleted());
+  EXPECT_EQ(merge_ancestor().summary().disproving_failure_code(), "");
+}
+
+TEST_F(PredecessorLinksTest, MergeThatKeepsTheAncestorRestoresItsId) {
+  add_run(1, "first", 2);
+  add_continuation(0, compute_replacement_id("first"));
+  add_continuation(1, "first");
+  EXPECT_EQ(merge_ancestor().summary().run_id(), "first");
+}
+
+}  // namespace
+}  // namespace parareal
