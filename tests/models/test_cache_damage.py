@@ -100,3 +100,18 @@ def test_local_command_writes_no_result(model_directory, environment, make_job, 
         assert "flux.txt" in process.stderr.read()
     assert process.returncode == 1
     assert not list(tmp_path.rglob("*.f64"))
+
+
+def test_damage_during_a_verification_does_not_count_against_the_run(
+    start_cluster, model_directory, environment, make_job, tmp_path
+):
+    write_model(model_directory, "model")
+    cluster = start_cluster(1, environment=environment)
+    run_id = cluster.complete_run(make_job(**JOB))
+    client = Client(cluster.config_path, {"PARAREAL_CACHE_DIRECTORY": tmp_path / "client"})
+    with client.start("verify", run_id, "--serial") as process:
+        assert "solving\n" in process.stderr
+        overwrite_flux(tmp_path / "client")
+        assert "flux.txt" in process.stderr.read()
+        assert "FAILED" not in process.stdout.read()
+    assert process.returncode != 0

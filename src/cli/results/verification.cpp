@@ -292,7 +292,14 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
     progress.update("verified", slice.certificate->slice_index() + 1, slice_count);
     return {};
   };
-  RETURN_IF_ERROR(Pipeline::run(slice_count, thread_count, produce, consume));
+  const Result<void> outcome = Pipeline::run(slice_count, thread_count, produce, consume);
+  // A damaged file of the model is no evidence against the run. `outcome` has any other fault.
+  if (ModelInstance* model = result.get_model()) {
+    std::ignore = model->check_calls();
+    if (const Result<void> files = model->check_results(); !files)
+      return Error{ErrorCode::kIo, files.error().message};
+  }
+  RETURN_IF_ERROR(outcome);
 
   report["error_bound"] = error_bound;
   if (const double inherited_bound = result.get_job().job.inherited_error_bound();
