@@ -44,6 +44,7 @@ Result<void> time_launches(const ModelImage& image, const pb::Problem& problem,
         Launch::create(image, problem, {slice.first_step_index, step_count}, initial_state);
     RETURN_IF_ERROR(launch);
     RETURN_IF_ERROR((*launch)->run([](pid_t) { return Result<void>(); }));
+    RETURN_IF_ERROR(image.check_files());  // As after each launch of a task.
     return get_steady_time_s() - start_time_s;
   };
   const Result<CallCost> cost = fit_call_cost(time_launch, slice.step_count);

@@ -251,7 +251,11 @@ class WorkerServer {
     RETURN_IF_ERROR(model_);
     const Result<SolverSample> sample = sample_solvers(**model_, problem_);
     RETURN_IF_ERROR(sample);
-    response.set_fine_step_s(sample->fine_step_s);
+    // Each task ends with a hash of the bundle.
+    last_hash_time_s_ = 0;
+    std::ignore = (*model_)->check_results();
+    const auto step_count = static_cast<double>(get_step_range(problem_, 0).step_count);
+    response.set_fine_step_s(sample->fine_step_s + last_hash_time_s_ / step_count);
     response.set_coarse_work_s(sample->coarse_work_s);
     return {};
   }

@@ -115,3 +115,15 @@ def test_damage_during_a_verification_does_not_count_against_the_run(
         assert "flux.txt" in process.stderr.read()
         assert "FAILED" not in process.stdout.read()
     assert process.returncode != 0
+
+
+def test_forecast_includes_the_hash_after_each_solve(
+    start_cluster, model_directory, environment, make_job
+):
+    compile_slab_plugin(model_directory)
+    (model_directory / "padding").write_bytes(bytes(100_000_000))
+    declare_files(model_directory, paths=["padding"])
+    cluster = start_cluster(1, environment=environment)
+    job_path = make_job(**JOB | {"steps": 1000, "slices": 1000})
+    (job,) = cluster.read_json("plan", job_path)["jobs"]
+    assert job["serial_duration_s"] > 1  # That of 100 GB/s.
