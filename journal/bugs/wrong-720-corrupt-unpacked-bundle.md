@@ -26,8 +26,9 @@ These are the times from submission to completion, in seconds, measured alternat
 | The reaction example in a gang on 4 nodes, with that layer | 44.7, 16.7, 23.5 | 26.8, 43.6, 26.0 |
 | 8 trivial command slices with a file of 500 MB | 9.2, 13.1, 13.4 | 13.4, 15.8, 23.4 |
 
-None of the runs after the fix had a hedge or a failed gang, since a task's deadline follows from durations that include the pass. With a layer of 3 GB, whose pass takes 0.3 s,
-plain and windowed runs completed with `solve_timeout_s = 0.2`, and a gang with 0.4.
+None of those runs after the fix had a hedge or a failed gang, since a task's deadline follows from durations that include the pass. With a layer of 3 GB, whose pass takes 0.3 s,
+plain and windowed runs completed with `solve_timeout_s = 0.2`, and a gang with 0.4. An earlier trial with 930 MB had two hedges, whose cause was not traced.
+In a build whose pass took 7 s, plain, windowed and gang runs completed without a timeout or a failed gang, and the windowed one had one hedge.
 
 | Option | Why not |
 |---|---|

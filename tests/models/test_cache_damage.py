@@ -106,7 +106,7 @@ def test_damage_during_a_verification_does_not_count_against_the_run(
     start_cluster, model_directory, environment, make_job, tmp_path
 ):
     write_model(model_directory, "model")
-    cluster = start_cluster(1, environment=environment)
+    cluster = start_cluster(2, environment=environment)
     run_id = cluster.complete_run(make_job(**JOB))
     client = Client(cluster.config_path, {"PARAREAL_CACHE_DIRECTORY": tmp_path / "client"})
     with client.start("verify", run_id, "--serial") as process:
@@ -123,7 +123,7 @@ def test_forecast_includes_the_hash_after_each_solve(
     compile_slab_plugin(model_directory)
     (model_directory / "padding").write_bytes(bytes(100_000_000))
     declare_files(model_directory, paths=["padding"])
-    cluster = start_cluster(1, environment=environment)
+    cluster = start_cluster(2, environment=environment)
     job_path = make_job(**JOB | {"steps": 1000, "slices": 1000})
     (job,) = cluster.read_json("plan", job_path)["jobs"]
     assert job["serial_duration_s"] > 1  # That of 100 GB/s.
