@@ -13,6 +13,6 @@ Since [hang-911](hang-911-many-crashing-slices-starve-the-others.md), the whole 
 
 **Cost.** Such a run recovers, or fails, up to 60 intervals later. One whose attempts take minutes still has the slot for most of the 10 minutes until it fails.
 
-**Limit.** A run is demoted only while others are queued. Otherwise an urgent one keeps its slots until it fails after 10 minutes, as it did before the fix of hang-593.
+**Limit.** A run is demoted only while others are queued. [hang-1117](hang-1117-crashing-run-starves-a-started-run.md) is the other case.
 
 **Test.** `QueueTest.DemotedUrgentRunLeavesMostAttemptsToTheOthers`.

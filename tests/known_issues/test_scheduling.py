@@ -115,3 +115,11 @@ def test_first_task_leaves_a_very_slow_node() -> None:
         "GangSlotsTest.DISABLED_FirstTaskMovesFromAVerySlowNodeToAnIdleOne",
         "the slow node has kept the task",
     )
+
+
+@known_issue("hang-1117")
+def test_many_crashing_urgent_runs_leave_the_slot_to_a_started_run() -> None:
+    run_disabled_simulator_test(
+        "QueueTest.DISABLED_ManyCrashingUrgentRunsLeaveMostAttemptsToAStartedRun",
+        "the crashing runs have kept the slot",
+    )

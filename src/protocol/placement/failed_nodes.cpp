@@ -74,6 +74,16 @@ bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& s
          !has_recovered(membership, summary.run_id());
 }
 
+bool is_due_for_demotion(const Membership& membership, const std::string& run_id,
+                         const pb::Problem& problem) {
+  const pb::Member& self = membership.get_self();
+  return std::ranges::any_of(self.process().declined_slices(), [&](const auto& decline) {
+    return decline.run_id() == run_id && decline.has_sole_failure_at_ms() &&
+           decline.decline_count() >= kMinRequeueDeclineCount &&
+           confirm_slice_failure(membership, self, run_id, problem, decline.slice_index());
+  });
+}
+
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
                                                               const pb::Member& reporter,
                                                               const std::string& run_id,

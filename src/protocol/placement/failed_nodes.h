@@ -16,12 +16,19 @@ namespace parareal {
 // while compute nodes may join.
 inline constexpr Intervals kSoleFailureTimeout{600};
 
+// Each decline stands for two worker deaths. A return to the queue drops the run's unsaved work.
+inline constexpr uint32_t kMinRequeueDeclineCount = 2;
+
 // A storage node without slots declares that compute nodes will join, whose properties are unknown.
 bool expects_compute_nodes(const Membership& membership);
 
 // Whether the workers have died on every node that can solve the run, when it was last started.
 // The queue demotes such a run.
 bool has_only_failed_nodes(const Membership& membership, const pb::RunSummary& summary);
+
+// Whether this node's declines would have the run demoted if other runs were queued.
+bool is_due_for_demotion(const Membership& membership, const std::string& run_id,
+                         const pb::Problem& problem);
 
 // Returns `reporter` and the nodes whose decline of the slice has `has_worker_died`, if they are
 // enough to fail the run in this view. Otherwise another node should try.

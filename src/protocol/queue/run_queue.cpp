@@ -23,8 +23,6 @@ constexpr Intervals kUpdateDelayPerRun{2e-5};
 constexpr Intervals kMinUpdateDelay{0.01};
 // With this many runs that await a lost part, no further run on their data sets starts.
 constexpr int kMaxStalledCountPerDataSet = 32;
-// Each decline stands for two worker deaths. A return to the queue drops the run's unsaved work.
-constexpr uint32_t kMinRequeueDeclineCount = 2;
 // One failing run per this many started runs is tried again beside them.
 constexpr int kStartedRunsPerRetrial = 32;
 constexpr StartPool kBlockedPool{.id = 0, .limit = 0};

@@ -1,5 +1,5 @@
-// A run that the queue has demoted for its workers' deaths keeps its priority for slots. So after
-// each further death it starts no task on this node for a while, or it would take them back.
+// A run whose workers keep dying on every node keeps its priority for slots. So after each further
+// death it starts no task on this node for a while, or it would take them back.
 #pragma once
 
 #include <algorithm>

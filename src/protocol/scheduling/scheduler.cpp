@@ -360,6 +360,19 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   finish(task_id, {.result = result, .thief_name = {}, .message = {}});
 }
 
+bool Scheduler::should_pause(const Run& run) const {
+  const pb::RunSummary* summary = context_.catalog.find(run.get_id());
+  if (!summary || !is_active(*summary)) return false;
+  if (has_only_failed_nodes(context_.membership, *summary)) return true;
+  // The queue demotes no run for the sake of one that has started.
+  const auto waits_behind_run = [&](const auto& entry) {
+    return entry.second.is_waiting_for_slot() &&
+           entry.second.get_rank() > run.get_precedence().get_rank();
+  };
+  return std::ranges::any_of(tasks_, waits_behind_run) &&
+         is_due_for_demotion(context_.membership, run.get_id(), run.get_problem());
+}
+
 void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::string& message) {
   const auto task = tasks_.find(task_id);
   if (task == tasks_.end()) return;
@@ -371,8 +384,7 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
         run.get_progress().fastest_solve_us() > 0 || run.get_progress().saved_count() > 0;
     context_.health.record_worker_death(run.get_id(), get_model_id(run.get_problem()),
                                         has_succeeded, message);
-    const pb::RunSummary* summary = context_.catalog.find(run.get_id());
-    if (summary && is_active(*summary) && has_only_failed_nodes(context_.membership, *summary)) {
+    if (should_pause(run)) {
       pauses_.record_death(context_.runtime, run.get_id(),
                            task->second.get_active_time(context_.runtime.get_time()));
     }

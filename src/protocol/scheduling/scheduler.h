@@ -101,6 +101,8 @@ class Scheduler {
   void claim_solve(TaskId task_id, ScheduledTask claim);
   void maintain_unclaimed_solves();
   void promote_repair();
+  // After a death of the run's worker.
+  bool should_pause(const Run& run) const;
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
   int count_started_launches() const;

@@ -283,6 +283,35 @@ TEST(QueueTest, ManyDemotedUrgentRunsTogetherLeaveMostOfTheSlotIdleAndFail) {
   EXPECT_EQ(count_runs(scenario, "failed"), 6);
 }
 
+// No run is queued, so none is demoted. The other run's attempts show its share of the slot.
+void expect_attempts_of_started_run(int urgent_count, Duration solve_duration) {
+  ScenarioOptions options = make_options(solve_duration);
+  options.max_started_run_count = urgent_count + 1;
+  FleetScenario scenario(options);
+  for (int index = 0; index < urgent_count; ++index)
+    submit_run(scenario, std::to_string(index), "a", pb::PRIORITY_URGENT);
+  const std::string other_id = submit_run(scenario, "other").run_id();
+  scenario.add_compute_nodes(1).front()->set_worker_defect(WorkerDefect::kOutOfMemory);
+  scenario.get_loop().run_for(7min);
+  int urgent_attempt_count = 0;
+  int other_attempt_count = 0;
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+    ++(start.run_id == other_id ? other_attempt_count : urgent_attempt_count);
+  });
+  scenario.get_loop().run_for(3min);
+  EXPECT_GT(urgent_attempt_count, 0);
+  EXPECT_LT(urgent_attempt_count, other_attempt_count) << "the crashing runs have kept the slot";
+}
+
+TEST(QueueTest, CrashingUrgentRunLeavesMostAttemptsToAStartedRun) {
+  expect_attempts_of_started_run(/*urgent_count=*/1, 4s);
+}
+
+// hang-1117
+TEST(QueueTest, DISABLED_ManyCrashingUrgentRunsLeaveMostAttemptsToAStartedRun) {
+  expect_attempts_of_started_run(/*urgent_count=*/8, 20s);
+}
+
 // Submits an urgent and a low-priority run of 400 slices, and lets the only node's workers die
 // until the latter has started instead. Returns both IDs.
 std::pair<std::string, std::string> demote_urgent_run(FleetScenario& scenario) {
