@@ -6,14 +6,13 @@
 
 **Cause.** In one comparison, those files equal the ones of a model that repeats its record of that time wrongly.
 
-**Fix.** If the outcome of a comparison depends on whether the coordinate is a time, `compare_chain_outputs` launches steps that end before the first compared launch can have computed a record.
-The coordinate is a constant if that launch writes it too.
+**Open.** Two fixes were built and reverted. Each took the coordinate for a constant if a further launch wrote it too, and each passed a wrong model.
 
-**What failed.** A rule without any look at the value, by a launch after the compared steps, passed a wrong record (wrong-1112) and refused valid models (hang-1113).
+| The further launch | The wrong model that writes that value in it |
+|---|---|
+| The steps after the compared ones | Each restart repeats the time of the latest record (wrong-1112). |
+| The run's first slice, or one step from the first compared launch's start | A partial record has the time of its period's end (wrong-1170), or each restart repeats the time of the cold start's record (wrong-1171). |
 
-**Cost.** One more launch for each restart of such a model, which `work_ratio` does not count, so that stored runs keep their certificates.
+A model that begins each restart with a wrong record at the start date, and writes no other in the compared steps, equals the valid one in all those launches. Only its user can tell them apart, so the error names `launch_dependent_variables`.
 
-**Still open** if the cold start writes no snapshot, or the model cannot stop inside its first slice. Then only a later launch, or a short one from a restart, has that value.
-The model of wrong-1112 writes it in those too, so they are no evidence. The refusal names `launch_dependent_variables`.
-
-**Test.** `tests/models/test_record_coordinates.py`, and the expected failure in `tests/known_issues/test_ambiguous_restarts.py`.
+**Test.** The expected failure is in `tests/known_issues/test_ambiguous_restarts.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of hang-901 took a coordinate for a constant if the following launch began with it too.
 
-**Fix.** Only a launch that ends before that record is computed counts as evidence.
+**Fix.** That fix is reverted: no launch makes a constant of a value other than 0, 1 or a fill value.
 
 **Test.** `test_wrong_repetition_of_the_only_record_before_a_restart_is_refused`.

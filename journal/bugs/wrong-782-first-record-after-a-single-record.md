@@ -8,6 +8,6 @@
 
 **Fix.** It counts as a time if the first launch's files have one record each, and the single launch has exactly those names. The values 0 and 1 and fill values are exempt, since an origin or an index repeats too.
 
-**Cost.** A model that writes only its start state in each launch, with another constant coordinate, was refused (hang-901), and a wrong record at the time 0 or 1 was missed (wrong-900). A further launch now decides most of those cases.
+**Cost.** A model that writes only its start state in each launch, with another constant coordinate, is refused (hang-901). A wrong record at the time 0 or 1 is found only if further launches show it (wrong-900).
 
 **Test.** `OutputComparisonTest.FindsAWrongRepetitionOfTheOnlyRecordBeforeARestart`. The MITgcm job is now refused, and the error names `si_UWIND`.

@@ -67,9 +67,8 @@ bool has_records_of_kind(const LaunchFile& file, const std::string& kind) {
   return file.kind == kind && !file.content.first_record.digest.empty();
 }
 
-// A coordinate is a constant if a launch writes it that ends before the chain's first launch has
-// computed a record: the run's first slice, or else a short launch from the same start. A later
-// launch would not show that, since a restart may repeat the time of the latest record.
+// Marks the coordinates that an earlier launch writes too: the run's first slice, or else a short
+// launch from the chain's start.
 Result<void> mark_constant_coordinates(const SplitCheckContext& context, const LaunchChain& chain,
                                        std::span<LaunchFile> outputs) {
   const std::vector<int64_t>& boundaries = context.options.boundary_steps;
@@ -225,16 +224,17 @@ Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
   };
   Result<std::string> difference = compare_with_role(CoordinateRole::kTime);
   if (!difference || difference->empty()) return difference;
-  difference = compare_with_role(CoordinateRole::kConstant);
-  if (!difference || !difference->empty()) return difference;
-
-  // The outcome depends on the role. A launch may overturn the one that the value suggests.
   difference = compare_with_role(CoordinateRole::kUnknown);
-  RETURN_IF_ERROR(difference);
   // A stored run of an earlier model version cannot declare launch_dependent_variables.
-  if (difference->empty() && !context.options.compares_every_restart) return difference;
-  RETURN_IF_ERROR(difference->empty() ? mark_time_coordinates(context, split, outputs)
-                                      : mark_constant_coordinates(context, split, outputs));
+  if (!difference || !difference->empty() || !context.options.compares_every_restart)
+    return difference;
+
+  // Only their values make some coordinates constants. No launch can prove that, but a later one
+  // may contradict it, unless an earlier one has that value too.
+  RETURN_IF_ERROR(mark_time_coordinates(context, split, outputs));
+  difference = compare_outputs();
+  if (!difference || difference->empty()) return difference;
+  RETURN_IF_ERROR(mark_constant_coordinates(context, split, outputs));
   return compare_outputs();
 }
 

@@ -57,7 +57,7 @@ Result<void> check_repeated_launch(const SplitCheckContext& context, const Launc
                                    size_t index, bool tests_stamps = true);
 
 // Returns the difference between the outputs of `split` and `whole`, or an empty string. If that
-// depends on whether a record coordinate is a time, a further launch decides, which is not counted.
+// depends on whether a record coordinate of 0 or 1 is a time, it makes launches that do not count.
 Result<std::string> compare_chain_outputs(const SplitCheckContext& context,
                                           const LaunchChain& split, const LaunchFiles& whole);
 

@@ -25,9 +25,15 @@ def test_wrong_record_at_time_1_is_refused_without_later_inputs(tmp_path: Path) 
 
 
 @known_issue("hang-901")
-def test_only_restarts_may_write_a_start_snapshot_with_a_constant_time(tmp_path: Path) -> None:
-    script = "[ $1 = 0 ] || cat source_$1 > out_$1.nc"
-    process = solve_job(write_record_job(tmp_path, script, [1800] * 8, 3, 99))
+def test_start_snapshots_may_count_their_time_from_each_launch(tmp_path: Path) -> None:
+    process = solve_job(write_record_job(tmp_path, "cat source_$1 > out_$1.nc", [1800] * 4, 2, 4))
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("hang-1172")
+def test_only_two_later_launches_may_write_a_start_snapshot_at_time_0(tmp_path: Path) -> None:
+    script = "case $1 in 2|4) cat source_$1 > out_$1.nc;; esac"
+    process = solve_job(write_record_job(tmp_path, script, [0] * 8, 4, 99))
     assert_promise(process.returncode == 0, process.stderr)
 
 

@@ -9,13 +9,14 @@ from support.shell_models import run_serial, write_record_job
 
 
 @pytest.mark.parametrize(
-    ("time", "slice_count", "last_step"), [(0, 2, 4), (1800, 2, 4), (1800, 2, 99), (1800, 3, 6)]
+    ("times", "condition"),
+    [([0] * 8, "true"), ([0] * 6 + [365], "true"), ([0] * 8, "[ $1 -lt 4 ]")],
 )
-def test_start_snapshots_may_count_their_time_from_each_launch(
-    time: float, slice_count: int, last_step: int, tmp_path: Path
+def test_start_snapshots_may_have_time_0(
+    times: list[float], condition: str, tmp_path: Path
 ) -> None:
-    script = "cat source_$1 > out_$1.nc"
-    run_serial(write_record_job(tmp_path, script, [time] * 8, slice_count, last_step))
+    script = f"if {condition}; then cat source_$1 > out_$1.nc; fi"
+    run_serial(write_record_job(tmp_path, script, times, 3, 99), **UNISOLATED_ENVIRONMENT)
     with netCDF4.Dataset(tmp_path / "result/slice_00001/outputs/out_2.nc") as dataset:
         assert dataset["flux"][:].tolist() == [2]
 
@@ -38,7 +39,8 @@ def test_start_snapshots_at_time_0_need_no_launch_but_whole_slices_of_the_run(
         (0, 3, ""),
         (1, 2, "[ $1 != 4 ] || cat source_2 > out_$1.nc"),
         (1800, 3, "[ $1 != 4 ] || cat source_1 > out_$1.nc"),  # Repeats the latest record's time.
-        (1800, 2, "[ $2 != 1 ] || { cat source_0 > out_$1.nc; echo 2 > restart.txt; exit; }"),
+        (1800, 2, "[ $2 != 1 ] || cat source_0 > out_$1.nc"),  # Stamps a partial period's end.
+        (1, 3, "[ $2 != 1 ] || { cat source_0 > out_$1.nc; echo 2 > restart.txt; exit; }"),
     ],
 )
 def test_wrong_repetition_of_the_only_record_before_a_restart_is_refused(
