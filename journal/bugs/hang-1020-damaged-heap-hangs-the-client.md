@@ -6,7 +6,7 @@
 
 **Cause.** That heap has no checksum, and HDF5 1.10 trusts its sizes. The client parsed the file before it compared its own checksum.
 
-**Fix.** HDF5 removes parareal's checksum when it opens a file for writing, so one that is present and invalid shows damage. Such a restart file is refused, and such a destination is not parsed.
+**Fix.** HDF5 removes parareal's checksum when it closes a file that was open for writing, so one that is present and invalid shows damage. Such a restart file is refused, and such a destination is not parsed.
 A given name is replaced, as any result is, and a derived name is refused.
 
 **Cost.** One more read of a restart file.

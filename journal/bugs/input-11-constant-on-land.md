@@ -18,7 +18,9 @@ temperature that lies over 5 K below most of its rim.
 
 A later review, by a model, showed that -1.8 and 1 °C still passed in water of 22 °C, as did one row. Any plateau under 5 °C, and one row, now need the key if the step exceeds 10 K.
 
-The step of 10 K now suffices for any temperature, as after `cdo setmisstoc,10`, and in a level with missing values. An idealized block that much colder than a varying field needs `missing_value = []`.
+The step of 10 K now also suffices in a level with missing values.
+
+**A failed attempt.** The limit of 5 °C was dropped, to find land after `cdo setmisstoc,10`. That refused real files ([input-1157](input-1157-filled-levitus-needs-a-key.md)), and was undone.
 
 **No fix for the rest.** Each has a correct file with the same bytes, which 0.5.0 read correctly and which a key would stop:
 

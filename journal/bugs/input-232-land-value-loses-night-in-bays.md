@@ -29,7 +29,10 @@ One cell of the file's land in the job's water made all unconfirmed zeros of a r
 four western cells of the bay, or these are water at night. Both producers write the same bytes, and the coast is wider than the job's in both. The true fluxes differ, so no rule is right for both.
 A key could tell them apart only by listing cells, which is what missing values in the file do. The reader uses the nearest flux.
 
-The same holds with the job's own coast if one true zero is implausible, as ice beside water of over 0.5 °C in every record, or in a separate sea that has only zeros: a file with land there has the same bytes.
+The same holds with the job's own coast if one true zero is implausible, as ice beside water of over 2 °C, or a net flux under coastal ice: a file with land there has the same bytes.
 0.5.0 read those as data, and the file with land wrongly. The nearest value may then be that of another sea. Missing values on the file's land, with `missing_value = []`, give both files their true reading.
+
+**A failed attempt.** Land was allowed to affect only the zeros that connect to it, which read the bay of that test correctly. In 700 generated fluxes of sunlight on real coasts, 11 results became better and 37 worse,
+because isolated land became a flux of 0.
 
 **Test.** `test_night_of_a_series_reaches_a_bay_beside_a_wider_coast` and `test_polar_night_of_a_series_stays_in_its_bay`.

@@ -1,6 +1,8 @@
 """No command replaces an input or a user's file, mixes two results, or discards a result."""
 
 import re
+import subprocess
+import sys
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -208,3 +210,14 @@ def test_damaged_result_is_replaced_only_under_a_given_name(
     assert "was modified" in process.stderr
     client.run("serial", job_path, "--output", path)
     assert xarray.load_dataset(path).result_status == "complete"
+
+
+def test_restart_file_that_a_killed_program_had_open_is_accepted(
+    client: Client, make_job: JobFactory, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    client.run("serial", make_job(**TINY_JOB), "--restart", path)
+    script = "import netCDF4, os, sys; dataset = netCDF4.Dataset(sys.argv[1], 'a'); os._exit(0)"
+    subprocess.run([sys.executable, "-c", script, path], check=True)
+    job_path = make_job(**TINY_JOB, continue_from={"path": str(path)})
+    client.run("serial", job_path, "--raw", tmp_path / "raw")

@@ -224,8 +224,9 @@ def test_patch_of_one_value_with_a_step_at_its_rim_needs_a_key(
         (1 + RAMP, -1),
         (20, -1),
         (1 + RAMP, 30),
+        (21 + RAMP, 8.8),
     ],
-    ids=["cold", "melting", "frozen", "small_step", "idealized", "warm"],
+    ids=["cold", "melting", "frozen", "small_step", "idealized", "warm", "nearest_fill"],
 )
 def test_patch_that_may_be_water_is_data(
     tmp_path: Path, water: np.ndarray | float, value: float
@@ -324,7 +325,7 @@ def test_polar_night_of_a_series_stays_in_its_bay(solver: CommandSolver) -> None
     np.testing.assert_allclose(fluxes, sunlight[0, 0, 2], atol=1e-3)
 
 
-@pytest.mark.parametrize(("value", "corner_value"), [(10, 22), (-1, np.nan)])
+@pytest.mark.parametrize(("value", "corner_value"), [(4, np.nan), (-1, np.nan)])
 def test_plateau_far_below_varying_water_needs_a_key(
     tmp_path: Path, value: float, corner_value: float
 ) -> None:
@@ -423,3 +424,26 @@ def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(
     records = np.stack([record, record + later_flux])
     fluxes = read_first_record(solver, "surface_heat_flux", rows % 9 == 0, records, latitude)
     np.testing.assert_allclose(fluxes[[0, 9]], record[[0, 9]], atol=1e-3)
+
+
+def test_ice_beside_water_of_one_degree_is_data(solver: CommandSolver) -> None:
+    columns = np.arange(12)
+    is_water = (columns >= 6) | (np.arange(5)[:, None] == 2)
+    records = np.maximum(0, columns - 3.0) + np.zeros((2, 1, 1))
+    temperatures = read_first_record(solver, "surface_temperature", is_water, records, 60)
+    np.testing.assert_allclose(temperatures[2], records[0, 0], atol=1e-3)
+
+
+@pytest.mark.parametrize("latitude", [10, 60])
+def test_separate_sea_of_zeros_needs_a_key_where_it_may_be_frozen(
+    solver: CommandSolver, latitude: float
+) -> None:
+    axes = {"lat": latitude + np.arange(4.0), "lon": AXES["lon"]}
+    surface = make_dataset(np.where(AXES["lon"] < 13, 0, 6), **axes)
+    inputs = write_basin(solver, np.where(np.isin(AXES["lon"], [11, 12]), np.nan, 10), **axes)
+    inputs["surface_temperature"] = solver.write_input(surface, land_value=0, allow_missing=True)
+    if latitude == 60:
+        assert "missing_value = []" in solver.read_refusal(inputs)
+    else:
+        temperatures = solver.compute_surface(inputs, restoring_time_days=1.0000001)
+        assert temperatures[:, 0] == pytest.approx(6, abs=1e-3)

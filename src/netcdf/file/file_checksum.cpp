@@ -66,7 +66,13 @@ Result<void> append_checksum(int descriptor, const std::filesystem::path& path) 
   return make_errno_error("write", path);
 }
 
-bool has_checksum(const std::filesystem::path& path) { return read_trailer(path).has_value(); }
+bool has_checksum(const std::filesystem::path& path) {
+  // Of the file consistency flags in a superblock of version 2 or 3.
+  constexpr off_t kFlagsOffsetBytes = 11;
+  const std::optional<Trailer> trailer = read_trailer(path);
+  char flags = 0;
+  return trailer && pread(trailer->file.get(), &flags, 1, kFlagsOffsetBytes) == 1 && flags == 0;
+}
 
 bool has_valid_checksum(const std::filesystem::path& path) {
   const std::optional<Trailer> trailer = read_trailer(path);

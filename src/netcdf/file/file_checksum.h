@@ -12,8 +12,9 @@ namespace parareal::netcdf {
 // error messages.
 Result<void> append_checksum(int descriptor, const std::filesystem::path& path);
 
-// HDF5 removes the checksum when it opens a file for writing, so one that is present but invalid
-// shows damage, on which that library may crash or loop.
+// False also if HDF5 has the file open for writing, or never closed it. Closing removes the
+// checksum, so one that is present but invalid shows damage, on which that library may crash or
+// loop.
 bool has_checksum(const std::filesystem::path& path);
 
 // False also if the file has no checksum or cannot be read.

@@ -12,6 +12,7 @@ namespace {
 constexpr double kZeroTolerance = 1e-4;
 constexpr double kEqualityTolerance = 1e-11;
 constexpr Interval kFreezingRangeDegC = {-2.05, -1.6};
+constexpr double kMaxFillTemperatureDegC = 5;
 // No ice edge has the first around most of a patch, and the second is twice that of a sunrise.
 constexpr double kLargeStepK = 10;
 constexpr double kLargeStepWM2PerDegree = 70;
@@ -64,7 +65,8 @@ double get_min_step(const OceanFieldType& type, double value, bool has_missing_v
   if (type.quantity == Quantity::kHeatFlux) return value == 0 && !has_missing_value ? 35 : 0;
   if (std::abs(value) < kZeroTolerance) return 2;
   if (type.can_vary_in_time) return 0;
-  return value < 0 && !kFreezingRangeDegC.contains(value) && !has_missing_value ? 5 : kLargeStepK;
+  if (value < 0 && !kFreezingRangeDegC.contains(value) && !has_missing_value) return 5;
+  return value < kMaxFillTemperatureDegC ? kLargeStepK : 0;
 }
 
 bool is_fill_patch(Quantity quantity, const Patch& patch, double value, double min_step,

@@ -26,7 +26,8 @@ double compute_large_flux_step(const TargetGrid& grid, const FileCellSize& file_
 // Returns at least four connected cells of one level of `records` that lie in the job's water,
 // adjoin no missing value, and have one value that differs from most around them:
 // - 0 degC, by over 2 K.
-// - Another initial temperature, by over 10 K, unless the cells around them have under three
+// - Another initial temperature below 5 degC, by over 10 K, unless the cells around them have under
+// three
 //   values, as in an idealized field. Below 0 degC, 5 K suffice if sea water does not freeze at it.
 // - A flux of 0, by over 35 W/m^2.
 // The 5 K and the flux need a level without a missing value, and so without another way to mark

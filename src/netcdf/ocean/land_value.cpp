@@ -17,6 +17,7 @@ constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 // The same for a mean of at least a day, at the edge of the polar night.
 constexpr double kMaxPolarGradientWM2PerDegree = 7;
 constexpr double kPolarCircleDegrees = 66;
+constexpr double kMinIceLatitudeDegrees = 35;  // The Bohai Sea freezes from 37 degrees.
 
 }  // namespace
 
@@ -167,8 +168,7 @@ bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_ran
 
 bool LandValueLocator::may_be_data(size_t index, const ValueRange& record_range) const {
   if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_range);
-  const double max_jump_k =
-      water_[index % water_.size()].is_water_of_file ? kMaxLandValueJumpK : kMaxUnconfirmedJumpK;
+  const double max_jump_k = type_.has_depth ? kMaxUnconfirmedJumpK : kMaxLandValueJumpK;
   return type_.quantity == Quantity::kTemperature &&
          measure_distance_from_neighbours(index, /*includes_levels=*/true) <= max_jump_k;
 }
@@ -194,11 +194,11 @@ bool LandValueLocator::is_data(size_t index) const {
          });
 }
 
-void LandValueLocator::extend_plausible_cells(std::set<size_t>& enclosed_indexes,
-                                              std::vector<size_t>& plausible_indexes) const {
-  for (size_t count = 0; count < plausible_indexes.size() && !enclosed_indexes.empty(); ++count) {
-    for (const size_t neighbour : list_neighbours(plausible_indexes[count])) {
-      if (enclosed_indexes.erase(neighbour) > 0) plausible_indexes.push_back(neighbour);
+void LandValueLocator::move_connected_cells(std::set<size_t>& source_indexes,
+                                            std::vector<size_t>& indexes) const {
+  for (size_t count = 0; count < indexes.size() && !source_indexes.empty(); ++count) {
+    for (const size_t neighbour : list_neighbours(indexes[count])) {
+      if (source_indexes.erase(neighbour) > 0) indexes.push_back(neighbour);
     }
   }
 }
@@ -246,7 +246,18 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
       land_indexes.push_back(index);
     }
   }
-  extend_plausible_cells(enclosed_indexes, plausible_indexes);
+  move_connected_cells(enclosed_indexes, plausible_indexes);
+  move_connected_cells(enclosed_indexes, land_indexes);
+  for (const size_t index : enclosed_indexes) {
+    const size_t row = columns_[index - first_index] / grid_[kLongitude].size();
+    if (std::abs(grid_[kLatitude][row]) < kMinIceLatitudeDegrees) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job's water at {} has only the land_value, and adjoins no other value, "
+                      "so it may be frozen or the file's land. Replace the key land_value: "
+                      "missing_value with that value makes all such cells missing, and "
+                      "missing_value = [] makes them data",
+                      format_position(index));
+  }
   std::ranges::copy(enclosed_indexes, std::back_inserter(land_indexes));
   // A file without land in the job's water has the job's coast and floor. Land says nothing about a
   // cell that other records show as water, unless it is such a cell too, as if two coasts differ.

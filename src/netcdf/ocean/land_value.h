@@ -48,7 +48,7 @@ class LandValueLocator {
 
   // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
   // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
-  // confirmed temperature is implausible, or if a three-dimensional one may be either land or data.
+  // confirmed temperature is implausible, or if another may be either land or data.
   // Adds the records to `series_land`.
   Result<RegriddedField> restore_water_values(SeriesLand& series_land) const;
 
@@ -70,9 +70,8 @@ class LandValueLocator {
   bool is_data(size_t index) const;
   bool may_be_data(size_t index, const ValueRange& record_range) const;
   bool continues_flux(size_t index, const ValueRange& record_range) const;
-  // Moves those of `enclosed_indexes` that connect to `plausible_indexes` into that list.
-  void extend_plausible_cells(std::set<size_t>& enclosed_indexes,
-                              std::vector<size_t>& plausible_indexes) const;
+  // Moves those of `source_indexes` that connect to `indexes` into that list.
+  void move_connected_cells(std::set<size_t>& source_indexes, std::vector<size_t>& indexes) const;
   double get_known_value(size_t index) const;
   Result<SeriesLand> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
