@@ -21,7 +21,7 @@ and accepted the deadline unchecked. If its latest listing is over 8 s old, and 
 **Cost.** Two calls per accepted deadline. Just after a storage node has stopped, a submission with a deadline takes 2 to 4 s.
 
 **Open.** No admission can foresee that other programs will take the host's cores; the run's status then shows a negative slack.
-By reading, a node whose listing takes over 4 s, or which cannot read a listed run's job within 1 s, still judges without those runs, and a claim is missed if its run's creation takes over a second.
-Those were not reproduced. Closing them means declining or refusing deadlines during faults, as rejected above.
+By reading, a node whose listing takes over 4 s, or which cannot read a listed run's job within 1 s, still judges without those runs.
+That was not reproduced. Closing it means declining or refusing deadlines during faults, as rejected above. A slow creation is [promise-1156](promise-1156-slow-creation-hides-a-claim.md).
 
 **Tests.** `tests/runs/test_deadline_claims.py` and `IndexEntryTest.SampleOfAnUpdateSetsTheNominalWork`.

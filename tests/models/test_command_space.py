@@ -97,6 +97,12 @@ def test_urgent_run_uses_an_idle_slot_after_tmpdir_was_briefly_full(
     cluster.wait_for_state(submit_script("urgent", ":", "urgent"), "complete")
 
 
+def has_unreserved_space(cluster: Cluster) -> bool:
+    status = cluster.send_request(0, "GET", "/v1/cluster").body
+    free_bytes = sum(node["free_disk_bytes"] for node in status["nodes"])
+    return bool(status["reserved_disk_bytes"] + faults.MIB < free_bytes)
+
+
 SNAPSHOT_KEYS = {
     "steps": 28 * 28,
     "splitting": False,
@@ -123,13 +129,8 @@ def test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation(
     cluster.wait_for_slices(reserving_id, 22)
     cluster.run("hold", reserving_id)
     cluster.run("release", run_id)
-
-    def has_unreserved_space() -> bool:
-        status = cluster.send_request(0, "GET", "/v1/cluster").body
-        free_bytes = sum(node["free_disk_bytes"] for node in status["nodes"])
-        return bool(status["reserved_disk_bytes"] + faults.MIB < free_bytes)
-
-    assert poll_until(has_unreserved_space, 8)  # The launches may take longer on a busy host.
+    # The launches may take longer on a busy host.
+    assert poll_until(lambda: has_unreserved_space(cluster), 8)
     cluster.wait_for_state(run_id, "complete")
 
     unsaved_count = 28 - cluster.get_status(reserving_id)["accepted_count"]
@@ -146,5 +147,12 @@ def test_tiny_job_is_admitted_beside_a_run_that_has_used_its_reservation(
     run_id = cluster.submit_by_http(job | {"cost": {"mode": "sleep", "step_cost_us": 200_000}})
     cluster.wait_for_slices(run_id, 22)
     cluster.run("hold", run_id)
+
+    def has_lowered_reservation() -> bool:
+        status = cluster.send_request(0, "GET", "/v1/cluster").body
+        return bool(status["reserved_disk_bytes"] < 4 * (28 - 22 + 1) * faults.MIB)
+
     # The latest slices count as reserved until the samples of the free space reflect them.
-    assert poll_until(lambda: cluster.post_job(TINY_JOB, "tiny").status == 200, 8)
+    wait_until(has_lowered_reservation, 8)
+    response = cluster.post_job(TINY_JOB, "tiny")
+    assert response.status == 200, response.body

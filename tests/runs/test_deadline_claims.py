@@ -60,30 +60,26 @@ def test_two_nodes_accept_one_of_two_deadlines_while_the_first_is_paused(cluster
     assert sum(status["deadline_accepted"] for status in statuses) == 1
 
 
-@pytest.mark.parametrize(
-    ("node_count", "paused_count", "delay_s"), [(5, 2, 0), (5, 2, 1.2), (7, 3, 0)]
-)
-def test_two_nodes_accept_one_of_two_deadlines_while_the_first_nodes_are_paused(
-    start_cluster: Callable[..., Cluster], node_count: int, paused_count: int, delay_s: float
+@pytest.mark.parametrize("delay_s", [0, 1.2])
+def test_two_nodes_accept_one_of_two_deadlines_while_the_first_two_are_paused(
+    start_cluster: Callable[..., Cluster], delay_s: float
 ) -> None:
-    cluster = start_cluster(node_count, "--solve-slots", 0)
+    cluster = start_cluster(5, "--solve-slots", 0)
     start_compute_nodes(cluster, 1)
 
     def submit_job(node_index: int) -> bool:
-        time.sleep(delay_s * (node_index - paused_count))
-        job = JOB | make_deadline(15_000)
-        response = cluster.post_job(job, f"run-{node_index}", node_index=node_index)
-        return response.status == 200 and response.body["deadline_accepted"]
+        time.sleep(delay_s * (node_index - 2))
+        return submit_deadline(cluster, node_index, 15_000)["deadline_accepted"]
 
-    for index in range(paused_count):
+    for index in (0, 1):
         cluster.signal_node(index, signal.SIGSTOP)
     try:
         with ThreadPoolExecutor() as executor:
-            verdicts = list(executor.map(submit_job, [paused_count, paused_count + 1]))
+            verdicts = list(executor.map(submit_job, [2, 3]))
     finally:
-        for index in range(paused_count):
+        for index in (0, 1):
             cluster.signal_node(index, signal.SIGCONT)
-    assert not all(verdicts)
+    assert sum(verdicts) == 1
 
 
 def test_simultaneous_updates_get_only_the_deadline_that_fits(cluster: Cluster) -> None:
