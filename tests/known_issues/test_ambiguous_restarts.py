@@ -37,6 +37,15 @@ def test_only_two_later_launches_may_write_a_start_snapshot_at_time_0(tmp_path: 
     assert_promise(process.returncode == 0, process.stderr)
 
 
+@known_issue("hang-1177")
+def test_start_snapshots_cause_no_launch_past_the_end(tmp_path: Path) -> None:
+    """Records the launch in which a model may stop itself, instead of waiting for the stall."""
+    script = f"echo $2 >> {tmp_path}/end_steps; cat source_$1 > out_$1.nc"
+    assert solve_job(write_record_job(tmp_path, script, [0] * 6, 2, 99)).returncode == 0
+    end_steps = [int(text) for text in (tmp_path / "end_steps").read_text().split()]
+    assert_promise(max(end_steps) == 4, end_steps)
+
+
 @known_issue("hang-902")
 def test_sampled_run_with_carried_files_may_have_forcing_for_each_launch(tmp_path: Path) -> None:
     script = """total=0; [ $1 = 0 ] || read total < restart_$1
