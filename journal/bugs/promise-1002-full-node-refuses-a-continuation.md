@@ -6,7 +6,9 @@
 
 **Cause.** The node could not store the bundle that other nodes had, and reported it as never uploaded. The client has no files of an inherited model, and tries no other node after a 400.
 
-**Fix.** If another node has listed a blob that did not arrive, the answer is 503.
+**Fix.** If the node's disk is full, and another node has listed a blob that did not arrive, the answer is 503.
+
+**Rejected.** A 503 for any failed copy: if all copies are damaged, the client must be asked for the upload (`test_submission_replaces_the_damaged_blobs_of_its_node`).
 
 **Cost.** None. The full node still tries the copy for 10 heartbeat intervals before it answers.
 

@@ -158,7 +158,7 @@ void BundleResolver::gather_blobs(const Resolution& resolution, const std::vecto
         if (response.has_failed_copy()) {
           return callback(Error{ErrorCode::kUnavailable,
                                 "this node cannot copy the model's files from the nodes that have "
-                                "them; it may lack disk space"});
+                                "them, because its disk is full"});
         }
         callback(make_error(ErrorCode::kInvalidArgument,
                             "the model's files are needed, as from model.source of a job file: "

@@ -82,8 +82,10 @@ class BlobGathering : public std::enable_shared_from_this<BlobGathering> {
     if ((fetch_count == 0 && pending_call_count_ == 0) ||
         context_.runtime.has_elapsed(progress_time_, kRequestLifetime)) {
       pb::ClientResponse response = retain_blobs();
-      response.set_has_failed_copy(std::ranges::any_of(
-          source_names_, [](const auto& entry) { return !entry.second.empty(); }));
+      response.set_has_failed_copy(context_.membership.get_self().process().is_disk_full() &&
+                                   std::ranges::any_of(source_names_, [](const auto& entry) {
+                                     return !entry.second.empty();
+                                   }));
       std::exchange(handler_, nullptr)(std::move(response));
     }
   }
