@@ -1,6 +1,7 @@
 #include "api/solver_sampler.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "api/limits.h"
@@ -14,11 +15,14 @@ constexpr std::chrono::minutes kSharedSampleLifetime{10};
 // Of a batch, this many jobs get a sample of their own.
 constexpr size_t kMaxSeparateSampleCount = 64;
 
-// Jobs with one key have the same solvers and state size.
+// Jobs with one key have the same solvers and state size. The steps of a slice share one hash of a
+// bundle, so such jobs' slices also have lengths within a factor of 2.
 std::string format_solver_key(const pb::Problem& problem) {
-  return fmt::format("{} {} {} {} {}", problem.model().name(),
+  const uint64_t step_count = problem.step_count() / std::max(problem.slice_count(), 1);
+  return fmt::format("{} {} {} {} {} {}", problem.model().name(),
                      format_hex(problem.model().bundle().digest()), problem.state_size_bytes(),
-                     problem.scheme().coarse_solver_index(), problem.slots_per_solve());
+                     problem.scheme().coarse_solver_index(), problem.slots_per_solve(),
+                     problem.model().has_bundle() ? std::bit_width(step_count) : 0);
 }
 
 // Any parameter of a plug-in may change its cost, whereas the grid decides that of ocean-heat.

@@ -23,6 +23,15 @@ bool is_same_link(const std::string& first_id, const std::string& second_id) {
          second_id == compute_replacement_id(first_id);
 }
 
+// A job of release 0.5.0 lists none, and a recovery may have replaced the IDs in either list.
+bool has_same_ancestors(const pb::RunDefinition& first, const pb::RunDefinition& second) {
+  return !first.job().lists_ancestors() || !second.job().lists_ancestors() ||
+         first.submitted_at_ms() == second.submitted_at_ms() ||
+         std::ranges::equal(first.job().unfinished_ancestors(), second.job().unfinished_ancestors(),
+                            is_same_link, &pb::UnfinishedAncestor::run_id,
+                            &pb::UnfinishedAncestor::run_id);
+}
+
 // Neither job is provisional. Ignores the links that an earlier recovery may have replaced.
 bool is_same_started_job(pb::Job first, pb::Job second) {
   for (pb::Job* job : {&first, &second}) {
@@ -32,10 +41,7 @@ bool is_same_started_job(pb::Job first, pb::Job second) {
   }
   return has_same_problem(first, second) && has_same_submitted_fields(first, second) &&
          first.inherited_error_bound() == second.inherited_error_bound() &&
-         is_same_link(first.predecessor_run_id(), second.predecessor_run_id()) &&
-         std::ranges::equal(first.unfinished_ancestors(), second.unfinished_ancestors(),
-                            is_same_link, &pb::UnfinishedAncestor::run_id,
-                            &pb::UnfinishedAncestor::run_id);
+         is_same_link(first.predecessor_run_id(), second.predecessor_run_id());
 }
 
 // Whether a cluster with `stored_job` would take `provisional_job` for a repeated submission.
@@ -93,7 +99,8 @@ bool is_same_record(const SourceDefinition& first, const SourceDefinition& secon
   if (definition.has_data_set() || other.has_data_set())
     return is_same_data_set(definition.data_set(), other.data_set());
   if (!is_provisional(definition) && !is_provisional(other))
-    return is_same_started_job(definition.job(), other.job());
+    return is_same_started_job(definition.job(), other.job()) &&
+           has_same_ancestors(definition, other);
   const JobRelation relation = compare_provisional_jobs(definition, other);
   if (relation != JobRelation::kSameIfPredecessorsAre) return relation == JobRelation::kSame;
   return has_same_states(definition.job().predecessor_run_id(), first.source_rank,

@@ -94,11 +94,17 @@ TEST_F(RunMergeTest, OtherPredecessorOrAncestorsMakeAnotherJob) {
                       .mutable_decided()
                       ->mutable_definition()
                       ->mutable_job();
-  add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1});
+  pb::RunDefinition& other = *add_record(make_register(2, pb::RUN_STATE_COMPLETE), {0, 1})
+                                  .mutable_decided()
+                                  ->mutable_definition();
+  other.set_submitted_at_ms(7);
   job.set_predecessor_run_id("spin-up");
   EXPECT_TRUE(merge_evidence().has_other_job);
   job.clear_predecessor_run_id();
   job.add_unfinished_ancestors()->set_run_id("spin-up");
+  job.set_lists_ancestors(true);
+  EXPECT_FALSE(merge_evidence().has_other_job);  // Release 0.5.0 listed none.
+  other.mutable_job()->set_lists_ancestors(true);
   EXPECT_TRUE(merge_evidence().has_other_job);
 }
 
