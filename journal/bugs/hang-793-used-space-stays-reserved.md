@@ -18,7 +18,7 @@ In the others, the last run waited for space in a second failure domain, which i
 **Cost.** While space is scarce, a register version per run and 3 intervals. With over 300 started runs the period grows, so that the cluster has at most 100 of them per interval.
 
 **Open.** Up to a 32nd of the unreserved space, and what was saved in the last two periods, is still counted twice. A job that is submitted at once after a fast run's writes can thus
-still be refused, as `tests/known_issues/test_used_reservation.py` did in 6 of 21 trials. Without that lag, admission could take the same space twice; a fix needs samples that name the slices which they reflect.
+still be refused, as `tests/known_issues/test_used_reservation.py` shows. Without that lag, admission could take the same space twice; a fix needs samples that name the slices which they reflect.
 
 **Tests.** `test_tiny_command_run_completes_beside_a_run_that_has_used_its_reservation[snapshots]`, `test_tiny_job_is_admitted_beside_a_run_that_has_used_its_reservation`
 and `StateSpaceTest.AdmissionCountsUsedSpaceOnceAndEveryAdmittedRunCompletes`.
