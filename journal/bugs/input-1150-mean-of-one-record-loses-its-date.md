@@ -8,6 +8,8 @@
 
 **Fix.** A stamp on the first, the last or the 14th to 16th day is accepted, and so is a mean of one file whose name has the stamp's year.
 
+See also [input-1214](input-1214-selected-record-loses-its-date.md).
+
 **Cost.** A shifted stamp on such a day is again taken for its month.
 
 **Test.** `test_mean_of_one_monthly_record_keeps_its_date` in `tests/netcdf/test_input_evidence.py`.

@@ -19,20 +19,17 @@ A sunrise may explain up to 35 W/m² per degree of distance: the local variation
 
 One cell of the file's land in the job's water made all unconfirmed zeros of a record missing, also those of a bay at night.
 
-**Fix.** Land has the value in every record, and a bay does not. A first pass (`SeriesLand`) finds the cells that vary, and these are judged without the constant ones. That only restores zeros.
-
-**Rejected.** Taking every zero of a varying cell for data: the files of one series may have different coasts.
-
-**Cost.** With a wider coast, or a polar night, the series is converted twice. Otherwise the first pass ends with the first batch that has daylight everywhere.
+**A failed attempt.** A first pass took the cells that lack the value in some record for water, and judged them without the constant ones. Of 700 generated fluxes of sunlight on real coasts, 17 became better and 1 worse.
+But real products also lack cells in only some months. Together with the attempts of wrong-1154 and wrong-1155, it made 58 of 600 regions of real fluxes worse and 7 better ([wrong-1216](wrong-1216-gaps-become-a-flux-of-zero.md)). It was undone, so each record is judged alone.
 
 **No fix for a bay that is 0 in every record,** as in a steady flux or a polar night. Take the file of `test_night_reaches_a_bay_beside_a_wider_coast`. Its producer's land either includes the
 four western cells of the bay, or these are water at night. Both producers write the same bytes, and the coast is wider than the job's in both. The true fluxes differ, so no rule is right for both.
 A key could tell them apart only by listing cells, which is what missing values in the file do. The reader uses the nearest flux.
 
-The same holds with the job's own coast if one true zero is implausible, as ice beside water of over 2 °C, or a net flux under coastal ice: a file with land there has the same bytes.
+The same holds with the job's own coast if one true zero is implausible, as ice beside water of over 0.5 °C, or a net flux under coastal ice: a file with land there has the same bytes.
 0.5.0 read those as data, and the file with land wrongly. The nearest value may then be that of another sea. Missing values on the file's land, with `missing_value = []`, give both files their true reading.
 
-**A failed attempt.** Land was allowed to affect only the zeros that connect to it, which read the bay of that test correctly. In 700 generated fluxes of sunlight on real coasts, 11 results became better and 37 worse,
+**A second failed attempt.** Land was allowed to affect only the zeros that connect to it, which read the bay of that test correctly. In 700 generated fluxes of sunlight on real coasts, 11 results became better and 37 worse,
 because isolated land became a flux of 0.
 
-**Test.** `test_night_of_a_series_reaches_a_bay_beside_a_wider_coast` and `test_polar_night_of_a_series_stays_in_its_bay`.
+**Test.** `test_polar_night_of_a_series_stays_in_its_bay` shows what holds.

@@ -8,8 +8,6 @@
 
 **Fix.** That land stays 0 in a record whose open water confirms the value, as before.
 
-Since [wrong-1153](wrong-1153-later-record-thaws-a-bay.md), a series never makes a cell missing.
-
-**Cost.** A series whose stored values the fix corrects still has another identity, even if a job does not use those records.
+Since [wrong-1153](wrong-1153-later-record-thaws-a-bay.md), the whole fix is undone.
 
 **Test.** `test_land_of_a_series_keeps_its_zeros_in_a_night` in `tests/netcdf/test_land_values.py`.

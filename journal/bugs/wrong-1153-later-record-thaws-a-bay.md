@@ -6,7 +6,7 @@
 
 **Cause.** A constant cell that was implausible in any record was land in all.
 
-**Fix.** That rule is undone. A series now gives only evidence of water.
+**Fix.** That rule is undone. Each record is judged alone.
 
 **Cost.** input-311 is open for series again.
 

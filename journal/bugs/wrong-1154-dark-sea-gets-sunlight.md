@@ -1,13 +1,14 @@
 # A sea in the polar night gets the sunlight of another
 
-**Found by** an independent test of `land_value` on real coasts, run by a model. 0.5.0 read the file correctly, and the bug was never released.
+**Found by** an independent test of `land_value` on real coasts, run by a model. 0.5.0 read the file correctly.
 
 **Symptom.** With the job's own coast, 14 of 19 wet cells got 12 W/m² instead of 0.
 
 **Cause.** A zero had to lie no further from the known fluxes than those vary. The few lit cells had almost one value.
 
-**Fix.** That limit does not apply beyond the polar circle, or to a cell that has another value in some record. That of a sunrise's gradient remains.
+**A failed attempt.** That limit was lifted beyond the polar circle, and for cells that vary in a series. This file was then exact, but 58 of 600 regions of real fluxes became worse and 7 better
+([wrong-1216](wrong-1216-gaps-become-a-flux-of-zero.md)). It was undone.
 
-**Cost.** A file's land in a polar coastal cell is a flux of 0 beside a small uniform flux too, as in input-311.
+**Open.** A file with land in that sea has the same bytes. A refusal of such records was not attempted for fluxes.
 
-**Test.** `test_dark_sea_gets_no_sunlight_from_a_few_lit_cells` in `tests/netcdf/test_land_values.py`.
+**Test.** `test_dark_sea_gets_no_sunlight_from_a_few_lit_cells` shows it.

@@ -290,6 +290,7 @@ def test_file_of_weekly_means_is_not_read_as_days_between_gaps(
     [
         ("2019-03-01", "ncwa -a time -d time,2 all.nc input.nc"),
         ("2019-03-15", "ncra -d time,2,2 all.nc input.nc"),
+        ("2019-03-18", "ncwa -a time -d time,2 all.nc input.nc"),
         ("2019-03-31", "ncra all.nc input.nc"),
         ("2019-03-10", "ncra thetao_201903.nc input.nc"),
     ],
@@ -307,3 +308,9 @@ def test_file_with_two_centred_records_between_gaps_needs_no_time_key(tmp_path: 
         stamps = np.datetime64("2019-01-01T12") + 24 * HOUR * days
         solver.write_input(make_records(stamps, 1 + days / 2), f"part_{index}.nc")
     assert solver.read_forcing("2019-02-20 12:00", path="part_*.nc", max_gap_days=20) == 26
+
+
+def test_mean_of_first_days_that_leap_days_have_moved_needs_start_date(tmp_path: Path) -> None:
+    history = "ncra t_201903.nc t_202003.nc t_202103.nc input.nc"
+    dataset = make_records(["2020-02-29T16"], [10]).assign_attrs(history=history)
+    assert "start_date" in read_start_date(tmp_path, dataset, convention="monthly-means")

@@ -12,6 +12,7 @@ from support.netcdf_files import (
     CommandSolver,
     make_dataset,
     make_input,
+    read_first_record,
     read_flux,
     read_initial_state,
     write_basin,
@@ -296,17 +297,6 @@ def make_morning(column_count: int, sunrise_column: int) -> np.ndarray:
     return np.maximum(0, 10 * (columns - sunrise_column)) + np.zeros((5, 1))
 
 
-@pytest.mark.parametrize("file_count", [1, 6])
-def test_night_of_a_series_reaches_a_bay_beside_a_wider_coast(
-    solver: CommandSolver, file_count: int
-) -> None:
-    columns, sunlight = np.arange(30), make_morning(30, sunrise_column=3)
-    is_water = ((columns >= 9) & (columns < 28)) | (np.arange(5)[:, None] == 2)
-    values = np.where(is_water & (columns < 29), sunlight, 0)
-    fluxes = read_hourly_sunlight(solver, is_water, values, file_count)
-    np.testing.assert_allclose(fluxes, sunlight[0, 0, 2, np.minimum(columns, 28)], atol=1e-3)
-
-
 def test_land_of_a_series_keeps_its_zeros_in_a_night(solver: CommandSolver) -> None:
     """A missing value would give the same flux there, but another identity of the job."""
     columns = np.arange(30)
@@ -376,22 +366,6 @@ def test_single_zero_of_a_flux_is_compared_across_files_and_grids(
         assert solver.compute_surface(inputs, dt_s=410).max() > 10 - 199e-5
 
 
-def read_first_record(
-    solver: CommandSolver, name: str, is_water: np.ndarray, records: np.ndarray, latitude: float
-) -> np.ndarray:
-    """Returns the first of daily `records` [time][y][x] as the model applies it. Land is 0."""
-    axes = {"lat": latitude + np.arange(len(is_water)), "lon": 10.0 + np.arange(is_water.shape[1])}
-    dataset = make_dataset(np.where(is_water, records, 0)[:, None], **axes)
-    dataset["time"] = ("time", np.arange(len(records)), {"units": "days since 2019-1-1"})
-    keys = {"land_value": 0, "convention": "instants", "allow_missing": True}
-    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
-    if name == "surface_temperature":
-        inputs[name] = solver.write_input(dataset, **keys)
-        return solver.compute_surface(inputs, restoring_time_days=1.0000001)
-    inputs[name] = solver.write_input(dataset, **keys | FLUX_KEYS)
-    return (solver.compute_surface(inputs, dt_s=4100) - 10) * 1e4
-
-
 def test_later_record_does_not_thaw_a_frozen_bay(solver: CommandSolver) -> None:
     columns = np.arange(12)
     is_water = (columns >= 4) | ((np.arange(5)[:, None] == 2) & (columns >= 2))
@@ -400,50 +374,9 @@ def test_later_record_does_not_thaw_a_frozen_bay(solver: CommandSolver) -> None:
     assert temperatures[2, 2] == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.parametrize(
-    ("gradient_k", "thaw_k"), [(0.3, 0), (0, 0), (1, 3)], ids=["mouth", "frozen_sea", "thaw"]
-)
-def test_frozen_fjord_stays_frozen_beside_a_warm_sea(
-    solver: CommandSolver, gradient_k: float, thaw_k: float
-) -> None:
-    rows, columns = np.arange(8)[:, None], np.arange(20)
-    is_warm_sea = (rows <= 1) & (columns < 8)
-    is_water = is_warm_sea | (rows == 4) | (columns >= 12)
-    record = np.where(is_warm_sea, 6, np.maximum(0, gradient_k * (columns - 9)))
-    records = np.stack([record, record + thaw_k])
-    temperatures = read_first_record(solver, "surface_temperature", is_water, records, 60)
-    np.testing.assert_allclose(temperatures[4], record[4], atol=1e-3)
-
-
-@pytest.mark.parametrize(("latitude", "later_flux"), [(61, 0), (40, 5)], ids=["polar", "dawn"])
-def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(
-    solver: CommandSolver, latitude: float, later_flux: float
-) -> None:
-    rows = np.arange(10)[:, None] + np.zeros(6)
-    record = np.where(rows == 0, 12, 0)
-    records = np.stack([record, record + later_flux])
-    fluxes = read_first_record(solver, "surface_heat_flux", rows % 9 == 0, records, latitude)
-    np.testing.assert_allclose(fluxes[[0, 9]], record[[0, 9]], atol=1e-3)
-
-
-def test_ice_beside_water_of_one_degree_is_data(solver: CommandSolver) -> None:
-    columns = np.arange(12)
-    is_water = (columns >= 6) | (np.arange(5)[:, None] == 2)
-    records = np.maximum(0, columns - 3.0) + np.zeros((2, 1, 1))
-    temperatures = read_first_record(solver, "surface_temperature", is_water, records, 60)
-    np.testing.assert_allclose(temperatures[2], records[0, 0], atol=1e-3)
-
-
-@pytest.mark.parametrize("latitude", [10, 60])
-def test_separate_sea_of_zeros_needs_a_key_where_it_may_be_frozen(
-    solver: CommandSolver, latitude: float
-) -> None:
-    axes = {"lat": latitude + np.arange(4.0), "lon": AXES["lon"]}
-    surface = make_dataset(np.where(AXES["lon"] < 13, 0, 6), **axes)
-    inputs = write_basin(solver, np.where(np.isin(AXES["lon"], [11, 12]), np.nan, 10), **axes)
-    inputs["surface_temperature"] = solver.write_input(surface, land_value=0, allow_missing=True)
-    if latitude == 60:
-        assert "missing_value = []" in solver.read_refusal(inputs)
-    else:
-        temperatures = solver.compute_surface(inputs, restoring_time_days=1.0000001)
-        assert temperatures[:, 0] == pytest.approx(6, abs=1e-3)
+def test_sea_that_a_warm_file_lacks_needs_missing_value(solver: CommandSolver) -> None:
+    axes = {"lat": AXES["lat"], "lon": np.arange(10.0, 22)}
+    surface = make_dataset(np.where(axes["lon"] < 17, 0, 18), **axes)
+    inputs = write_basin(solver, np.where(np.isin(axes["lon"], [15, 16]), np.nan, 10), **axes)
+    inputs["surface_temperature"] = solver.write_input(surface, land_value=0)
+    assert "that sea is frozen" in solver.read_refusal(inputs)

@@ -246,6 +246,7 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     }
     const CommandPaths paths = parse_command_paths(words);
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
+    has_known_years |= selects_times;
     if (is_mean || (is_concatenation && !selects_times)) {
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
       has_known_years |= std::ranges::any_of(paths.inputs, [&](const std::string& path) {

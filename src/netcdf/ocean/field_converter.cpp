@@ -86,7 +86,7 @@ class FieldConverter {
     RETURN_IF_ERROR(masked);
     const LandValueLocator locator(field_.type, grid_, water, *masked, *unmasked,
                                    conversion_.convert(marker), records_);
-    if (options.land_value) return locator.restore_water_values(series_land_);
+    if (options.land_value) return locator.restore_water_values();
     InputResult<ZeroPattern> zero_pattern = zeros.check_land(*masked, *unmasked);
     RETURN_IF_ERROR(zero_pattern);
     zero_pattern_ = *std::move(zero_pattern);

@@ -14,7 +14,7 @@ struct ConvertedRecords {
   RegriddedField field;
   double precision = 0;        // Bounds the error of packing a value or of rounding it to float.
   ZeroPattern zero_pattern{};  // Common to all records.
-  SeriesLand series_land{};    // Of a land_value, or of the undeclared zeros of a flux.
+  SeriesLand series_land{};    // Of the undeclared zeros of a flux.
 };
 
 // `records` lie in the one file of `field`, and have the same conversion.

@@ -7,25 +7,6 @@
 #include "netcdf/ocean/missing_values.h"
 
 namespace parareal::netcdf {
-namespace {
-
-// Converts records until no coastal cell has only the land_value. The conversion that follows
-// reports any error.
-WaterMask make_conversion_mask(const OceanField& field, const InputPlan& plan,
-                               const TargetGrid& grid, const WaterMask& mask, bool is_streamed) {
-  if (!field.options.land_value || field.type.has_depth || plan.records.size() < 2) return mask;
-  SeriesLand land;
-  BatchConverter converter(field, grid, mask, plan.records, is_streamed);
-  for (size_t record_count = 0; record_count < plan.records.size() && land.has_candidates();) {
-    const BatchConverter::Batch batch = converter.take_next_batch();
-    if (!batch.values) return mask;
-    land.add_records(batch.values->series_land);
-    record_count += batch.records.size();
-  }
-  return land.mark_water(mask);
-}
-
-}  // namespace
 
 std::vector<double> list_record_times(const InputPlan& plan) {
   std::vector<double> times;
@@ -40,13 +21,12 @@ FieldReader::FieldReader(const OceanField& field, const InputPlan& plan, const T
       plan_(plan),
       grid_(grid),
       mask_(make_water_mask(field.type, grid, basin)),
-      conversion_mask_(make_conversion_mask(field, plan, grid, mask_, is_streamed)),
       is_streamed_(is_streamed),
       // check_dry_fraction compares the initial temperature with the bathymetry.
       checks_missing_values_(!field.options.allows_missing &&
                              (field.type.can_vary_in_time ||
                               (field.type.has_depth && basin.bathymetry.values.empty()))),
-      merger_(field, plan, grid, conversion_mask_, is_streamed) {
+      merger_(field, plan, grid, mask_, is_streamed) {
   // A bathymetry is missing only on land.
   if (field.type.quantity == Quantity::kLength) return;
   for (const WaterPoint& point : mask_) is_wet_.push_back(point.wet_fraction > 0);
@@ -92,8 +72,7 @@ InputResult<ValueSummary> FieldReader::finish() const {
                       "`path` or time_index",
                       format_record(*first_empty_record_));
   }
-  if (const std::optional<size_t> island = merger_.get_series_land().find_land();
-      island && !field_.options.land_value) {
+  if (const std::optional<size_t> island = merger_.get_series_land().find_land()) {
     return InputError(
         make_error(ErrorCode::kInvalidArgument,
                    "unlike the values around it, one near {} is 0 in every record, which may be an "
@@ -113,8 +92,7 @@ InputResult<void> FieldReader::check_missing_values(bool reads_all_records) cons
   }
   if (!reads_all_records)
     return check_record_presence(field_, grid_, mask_, has_any_value_, *first_record_);
-  for (RecordMerger merger(field_, plan_, grid_, conversion_mask_, is_streamed_);
-       merger.has_record();) {
+  for (RecordMerger merger(field_, plan_, grid_, mask_, is_streamed_); merger.has_record();) {
     const InputResult<MergedRecord> record = merger.read_record();
     RETURN_IF_ERROR(record);
     RETURN_IF_ERROR(check_record_presence(field_, grid_, mask_, has_any_value_, *record));

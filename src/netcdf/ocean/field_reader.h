@@ -37,7 +37,6 @@ class FieldReader {
   const InputPlan& plan_;
   const TargetGrid& grid_;
   const WaterMask mask_;
-  const WaterMask conversion_mask_;  // With is_water_of_file.
   const bool is_streamed_;
   const bool checks_missing_values_;
   RecordMerger merger_;

@@ -237,9 +237,13 @@ bool may_have_shifted_stamps(const OceanField& field, const RecordTimes& times) 
           all_times ? are_stamps_in_own_months(*all_times) : std::nullopt) {
     return !*are_in_own_months;
   }
-  if (averaging == RecordAveraging::kUnknownYears) {
-    return times.max_file_record_count == 1 && field.options.time_reading == TimeReading::kMonth &&
-           !is_mean_of_one_month(times.calendar, times.records.front());
+  if (times.max_file_record_count == 1 && field.options.time_reading == TimeReading::kMonth) {
+    const RecordTime& record = times.records.front();
+    // Leap days move a mean of first days by some hours, into the previous month.
+    const Date next_date = times.calendar.get_date(record.stamp + record.zone_days + 1);
+    if (next_date.day == 1 && next_date.time_of_day_s > 0) return true;
+    if (averaging == RecordAveraging::kUnknownYears)
+      return !is_mean_of_one_month(times.calendar, record);
   }
   // Both keys are true of a mean over whole years.
   return averaging == RecordAveraging::kStrided ||

@@ -16,8 +16,6 @@ constexpr double kMaxUnconfirmedJumpK = 0.5;
 constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 // The same for a mean of at least a day, at the edge of the polar night.
 constexpr double kMaxPolarGradientWM2PerDegree = 7;
-constexpr double kPolarCircleDegrees = 66;
-constexpr double kMinIceLatitudeDegrees = 35;  // The Bohai Sea freezes from 37 degrees.
 
 }  // namespace
 
@@ -30,21 +28,11 @@ void SeriesLand::add_records(const SeriesLand& other) {
   }
 }
 
-bool SeriesLand::has_candidates() const {
-  return !has_records_ || std::ranges::any_of(points_, &Point::is_constant);
-}
-
 std::optional<size_t> SeriesLand::find_land() const {
   const auto land = std::ranges::find_if(
       points_, [](const Point& point) { return point.is_constant && point.is_implausible; });
   if (land == points_.end()) return std::nullopt;
   return land - points_.begin();
-}
-
-WaterMask SeriesLand::mark_water(WaterMask water) const {
-  for (size_t index = 0; index < points_.size(); ++index)
-    water[index].is_water_of_file = !points_[index].is_constant;
-  return water;
 }
 
 // Is empty until a number is added.
@@ -158,19 +146,15 @@ bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_ran
   const double sunrise_change =
       (is_daily ? kMaxPolarGradientWM2PerDegree : kMaxSunriseGradientWM2PerDegree) * cell_degrees *
       static_cast<double>(radius);
-  // An almost uniform flux has no sunrise, unless it is that of the few cells that are lit.
-  const bool may_be_dark = water_[point].is_water_of_file ||
-                           std::abs(grid_[kLatitude][point / nx]) > kPolarCircleDegrees;
-  const double distance = range.measure_distance(value_);
-  return record_range.measure_distance(value_) >= 0 && distance <= sunrise_change &&
-         (may_be_dark || distance <= record_range.maximum - record_range.minimum);
+  return record_range.measure_distance(value_) >= 0 &&
+         range.measure_distance(value_) <=
+             std::min(sunrise_change, record_range.maximum - record_range.minimum);
 }
 
 bool LandValueLocator::may_be_data(size_t index, const ValueRange& record_range) const {
   if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_range);
-  const double max_jump_k = type_.has_depth ? kMaxUnconfirmedJumpK : kMaxLandValueJumpK;
   return type_.quantity == Quantity::kTemperature &&
-         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= max_jump_k;
+         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
 }
 
 std::string LandValueLocator::format_position(size_t index) const {
@@ -194,39 +178,26 @@ bool LandValueLocator::is_data(size_t index) const {
          });
 }
 
-void LandValueLocator::move_connected_cells(std::set<size_t>& source_indexes,
-                                            std::vector<size_t>& indexes) const {
-  for (size_t count = 0; count < indexes.size() && !source_indexes.empty(); ++count) {
-    for (const size_t neighbour : list_neighbours(indexes[count])) {
-      if (source_indexes.erase(neighbour) > 0) indexes.push_back(neighbour);
-    }
-  }
-}
-
-Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
-                                                    std::span<double> values) const {
+Result<void> LandValueLocator::restore_record(size_t first_index, std::span<double> values) const {
   // As the sunlight of a night.
   const bool is_uniform_flux =
       type_.quantity == Quantity::kHeatFlux &&
       std::ranges::all_of(std::span(masked_.valid_fractions).subspan(first_index, water_.size()),
                           [](float fraction) { return fraction == 0; });
-  ValueRange range;
-  for (size_t index = first_index; index < first_index + water_.size(); ++index)
+  ValueRange range, other_range;
+  for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     range.add_value(get_known_value(index));
+    other_range.add_value(masked_.values[index]);
+  }
   std::vector<size_t> plausible_indexes;
-  std::vector<size_t> land_indexes;
-  std::set<size_t> enclosed_indexes;  // No other value lies beside them.
-  const bool is_surface_temperature = type_.quantity == Quantity::kTemperature && !type_.has_depth;
-  std::vector<SeriesLand::Point> points(water_.size(), {.is_constant = false});
+  std::optional<size_t> land_index;
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
         !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
       continue;
     }
-    points[index - first_index].is_constant = !is_open_water(index);
     if (is_uniform_flux || is_data(index)) {
       values[index] = unmasked_.values[index];
-      if (is_surface_temperature) plausible_indexes.push_back(index);
       if (type_.quantity == Quantity::kTemperature &&
           measure_distance_from_neighbours(index, /*includes_levels=*/true) > kMaxLandValueJumpK) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -235,56 +206,40 @@ Result<SeriesLand> LandValueLocator::restore_record(size_t first_index,
                           "missing_value instead",
                           format_position(index), kMaxLandValueJumpK);
       }
+      if (type_.quantity == Quantity::kTemperature &&
+          other_range.measure_distance(value_) > kMaxTemperatureJumpK) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the land_value fills the job's water at {}, over {:g} K from all other "
+                          "temperatures, so the file has land there, or that sea is frozen. "
+                          "Replace the key land_value: missing_value with that value makes all "
+                          "such cells missing, and missing_value = [] makes them data",
+                          format_position(index), kMaxTemperatureJumpK);
+      }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
     } else if (may_be_data(index, range)) {
       plausible_indexes.push_back(index);
-    } else if (is_surface_temperature &&
-               std::isnan(measure_distance_from_neighbours(index, /*includes_levels=*/false))) {
-      enclosed_indexes.insert(index);
     } else {
-      land_indexes.push_back(index);
+      land_index = index;
     }
   }
-  move_connected_cells(enclosed_indexes, plausible_indexes);
-  move_connected_cells(enclosed_indexes, land_indexes);
-  for (const size_t index : enclosed_indexes) {
-    const size_t row = columns_[index - first_index] / grid_[kLongitude].size();
-    if (std::abs(grid_[kLatitude][row]) < kMinIceLatitudeDegrees) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the job's water at {} has only the land_value, and adjoins no other value, "
-                      "so it may be frozen or the file's land. Replace the key land_value: "
-                      "missing_value with that value makes all such cells missing, and "
-                      "missing_value = [] makes them data",
-                      format_position(index));
-  }
-  std::ranges::copy(enclosed_indexes, std::back_inserter(land_indexes));
-  // A file without land in the job's water has the job's coast and floor. Land says nothing about a
-  // cell that other records show as water, unless it is such a cell too, as if two coasts differ.
-  const auto is_water = [&](size_t index) { return water_[index - first_index].is_water_of_file; };
-  const bool has_fixed_coast = std::ranges::none_of(land_indexes, is_water);
-  for (const size_t index : plausible_indexes) {
-    if (land_indexes.empty() || (has_fixed_coast && is_water(index)))
-      values[index] = unmasked_.values[index];
-  }
-  if (type_.has_depth && !land_indexes.empty() && !plausible_indexes.empty()) {
+  // A file without land in the job's water has the job's coast and floor.
+  if (!land_index) {
+    for (const size_t index : plausible_indexes) values[index] = unmasked_.values[index];
+  } else if (type_.has_depth && !plausible_indexes.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "in the job's water, the land_value seems to mark land at {}, but may be a "
                       "temperature at {}. Replace the key land_value: missing_value with that "
                       "value makes all such cells missing, and missing_value = [] makes them data",
-                      format_position(land_indexes.back()),
-                      format_position(plausible_indexes.front()));
+                      format_position(*land_index), format_position(plausible_indexes.front()));
   }
-  return SeriesLand(std::move(points));
+  return {};
 }
 
-Result<RegriddedField> LandValueLocator::restore_water_values(SeriesLand& series_land) const {
+Result<RegriddedField> LandValueLocator::restore_water_values() const {
   RegriddedField result = masked_;
-  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size()) {
-    const Result<SeriesLand> record_land = restore_record(first_index, result.values);
-    RETURN_IF_ERROR(record_land);
-    series_land.add_records(*record_land);
-  }
+  for (size_t first_index = 0; first_index < result.values.size(); first_index += water_.size())
+    RETURN_IF_ERROR(restore_record(first_index, result.values));
   return result;
 }
 

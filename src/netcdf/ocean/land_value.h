@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 
@@ -11,13 +10,12 @@
 
 namespace parareal::netcdf {
 
-// What the records of a series show about the file's land in the job's water. Land has the value
-// that marks it in every record, whereas a bay has it only at night.
+// What the records of a flux show about undeclared zeros. Land has them in every record.
 class SeriesLand {
  public:
   struct Point {
-    bool is_constant = true;      // It has the value in every record.
-    bool is_implausible = false;  // An undeclared zero does not fit the values around it.
+    bool is_constant = true;      // It has a zero in every record.
+    bool is_implausible = false;  // In some record, that does not fit the values around it.
   };
 
   SeriesLand() = default;
@@ -25,12 +23,8 @@ class SeriesLand {
 
   // A default-constructed object has no records, and as `other` it has no constant point.
   void add_records(const SeriesLand& other);
-  // Whether further records could still show any land.
-  bool has_candidates() const;
   // Returns a constant point that is implausible.
   std::optional<size_t> find_land() const;
-  // Sets is_water_of_file at the points that are not constant.
-  WaterMask mark_water(WaterMask water) const;
 
  private:
   std::vector<Point> points_;
@@ -48,9 +42,8 @@ class LandValueLocator {
 
   // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
   // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
-  // confirmed temperature is implausible, or if another may be either land or data.
-  // Adds the records to `series_land`.
-  Result<RegriddedField> restore_water_values(SeriesLand& series_land) const;
+  // confirmed temperature is implausible, or if a three-dimensional one may be either land or data.
+  Result<RegriddedField> restore_water_values() const;
 
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
   // temperatures of the adjacent cells, and those have no missing value.
@@ -70,10 +63,8 @@ class LandValueLocator {
   bool is_data(size_t index) const;
   bool may_be_data(size_t index, const ValueRange& record_range) const;
   bool continues_flux(size_t index, const ValueRange& record_range) const;
-  // Moves those of `source_indexes` that connect to `indexes` into that list.
-  void move_connected_cells(std::set<size_t>& source_indexes, std::vector<size_t>& indexes) const;
   double get_known_value(size_t index) const;
-  Result<SeriesLand> restore_record(size_t first_index, std::span<double> values) const;
+  Result<void> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
   double measure_distance_from_neighbours(size_t index, bool includes_levels) const;
   std::string format_position(size_t index) const;

@@ -23,7 +23,6 @@ struct WaterPoint {
   // Wet, and not next to land or the floor, where the masks of two data sets normally differ.
   bool is_interior;
   bool may_be_partly_dry = false;  // Wet, with an unknown `wet_fraction`.
-  bool is_water_of_file = false;   // It lacks the land_value in some record of a series.
 
   bool operator==(const WaterPoint&) const = default;
 };
