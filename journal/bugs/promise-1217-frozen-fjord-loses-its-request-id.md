@@ -8,4 +8,4 @@
 
 **Fix.** The attempt is undone. No test was added for the removed code.
 
-**Remains.** Such a job of 0.5.0, which stored those zeros, is refused as another job. That is a form of wrong-1155.
+**Remains.** Such a job of 0.5.0, which stored those zeros, is refused as another job. That is a form of input-232.

@@ -9,7 +9,6 @@ from support.netcdf_files import (
     CommandSolver,
     make_dataset,
     make_records,
-    read_first_record,
     read_flux,
     read_initial_state,
     write_basin,
@@ -116,21 +115,3 @@ def test_mean_of_januaries_without_years_in_its_history_starts_in_january(tmp_pa
 def test_land_beside_a_small_flux_of_one_sign_is_no_flux_of_zero(solver: CommandSolver) -> None:
     fluxes = read_coastal_fluxes(solver, np.where(AXES["lon"] < 13, 0, 20 * (AXES["lon"] - 12)))
     assert_promise(fluxes[2] == 20, fluxes)
-
-
-@known_issue("wrong-1154")
-def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(solver: CommandSolver) -> None:
-    rows = np.arange(10)[:, None] + np.zeros(6)
-    records = np.stack([np.where(rows == 0, 12, 0)] * 2)
-    fluxes = read_first_record(solver, "surface_heat_flux", rows % 9 == 0, records, 61)
-    assert_promise(np.abs(fluxes[9]).max() < 1e-3, fluxes[9])
-
-
-@known_issue("wrong-1155")
-def test_frozen_fjord_stays_frozen_beside_a_warm_sea(solver: CommandSolver) -> None:
-    rows, columns = np.arange(8)[:, None], np.arange(20)
-    is_warm_sea = (rows <= 1) & (columns < 8)
-    is_water = is_warm_sea | (rows == 4) | (columns >= 12)
-    records = np.stack([np.where(is_warm_sea, 6, np.maximum(0, 0.3 * (columns - 9)))] * 2)
-    temperatures = read_first_record(solver, "surface_temperature", is_water, records, 60)
-    assert_promise(np.abs(temperatures[4, :10]).max() < 1e-3, temperatures[4])

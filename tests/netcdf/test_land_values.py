@@ -16,6 +16,7 @@ from support.netcdf_files import (
     read_flux,
     read_initial_state,
     write_basin,
+    write_daily_forcing,
 )
 
 AXES = {"lat": np.arange(40.0, 44), "lon": np.arange(10.0, 18)}
@@ -370,8 +371,34 @@ def test_later_record_does_not_thaw_a_frozen_bay(solver: CommandSolver) -> None:
     columns = np.arange(12)
     is_water = (columns >= 4) | ((np.arange(5)[:, None] == 2) & (columns >= 2))
     records = np.maximum(0, 0.4 * (columns - 2)) * np.reshape([1, 1, 1.5], (-1, 1, 1))
-    temperatures = read_first_record(solver, "surface_temperature", is_water, records, 60)
-    assert temperatures[2, 2] == pytest.approx(0, abs=1e-3)
+    inputs = write_daily_forcing(solver, "surface_temperature", is_water, records, 60, land_value=0)
+    assert read_first_record(solver, inputs)[2, 2] == pytest.approx(0, abs=1e-3)
+
+
+def read_undecided_record(solver: CommandSolver, *forcing: object) -> np.ndarray:
+    """Expects a refusal of land_value, and follows its advice for zeros that are data."""
+    error = solver.read_refusal(write_daily_forcing(solver, *forcing, land_value=0))
+    assert "frozen or dark, or the file's land" in error
+    assert "missing_value = []" in error
+    return read_first_record(solver, write_daily_forcing(solver, *forcing, missing_value=[]))
+
+
+def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(solver: CommandSolver) -> None:
+    rows = np.arange(10)[:, None] + np.zeros(6)
+    records = np.stack([np.where(rows == 0, 12, 0)] * 2)
+    fluxes = read_undecided_record(solver, "surface_heat_flux", rows % 9 == 0, records, 61)
+    assert np.abs(fluxes[9]).max() < 1e-3
+
+
+def test_fjord_of_zeros_is_land_only_where_it_cannot_freeze(solver: CommandSolver) -> None:
+    rows, columns = np.arange(8)[:, None], np.arange(20)
+    is_warm_sea = (rows <= 1) & (columns < 8)
+    is_water = is_warm_sea | (rows == 4) | (columns >= 12)
+    records = np.stack([np.where(is_warm_sea, 6, np.maximum(0, 0.3 * (columns - 9)))] * 2)
+    forcing = ("surface_temperature", is_water, records)
+    assert np.abs(read_undecided_record(solver, *forcing, 60)[4, :10]).max() < 1e-3
+    tropical_inputs = write_daily_forcing(solver, *forcing, 10, land_value=0)
+    assert read_first_record(solver, tropical_inputs)[4, 0] == pytest.approx(6, abs=1e-3)
 
 
 def test_sea_that_a_warm_file_lacks_needs_missing_value(solver: CommandSolver) -> None:

@@ -159,17 +159,27 @@ def write_flux(solver, dataset, **keys):
     return write_basin(solver) | {"surface_heat_flux": solver.write_input(dataset, **keys)}
 
 
-def read_first_record(
-    solver: CommandSolver, name: str, is_water: np.ndarray, records: np.ndarray, latitude: float
-) -> np.ndarray:
-    """Returns the first of daily `records` [time][y][x] as the model applies it. Land is 0."""
+def write_daily_forcing(
+    solver: CommandSolver,
+    name: str,
+    is_water: np.ndarray,
+    records: np.ndarray,
+    latitude: float,
+    **keys: object,
+) -> dict[str, object]:
+    """Returns the inputs of a basin with daily `records` [time][y][x], whose land is 0."""
     axes = {"lat": latitude + np.arange(len(is_water)), "lon": 10.0 + np.arange(is_water.shape[1])}
     dataset = make_dataset(np.where(is_water, records, 0)[:, None], **axes)
     dataset["time"] = ("time", np.arange(len(records)), {"units": "days since 2019-1-1"})
-    keys = {"land_value": 0, "convention": "instants", "allow_missing": True}
-    inputs = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
-    if name == "surface_temperature":
-        inputs[name] = solver.write_input(dataset, **keys)
+    keys |= {"convention": "instants", "allow_missing": True}
+    if name == "surface_heat_flux":
+        keys |= {"units": "W/m2", "positive": "down"}
+    basin = write_basin(solver, np.where(is_water, 10, np.nan), **axes)
+    return basin | {name: solver.write_input(dataset, **keys)}
+
+
+def read_first_record(solver: CommandSolver, inputs: dict[str, object]) -> np.ndarray:
+    """Returns the first record of write_daily_forcing as the model applies it."""
+    if "surface_heat_flux" not in inputs:
         return solver.compute_surface(inputs, restoring_time_days=1.0000001)
-    inputs[name] = solver.write_input(dataset, **keys, units="W/m2", positive="down")
     return (solver.compute_surface(inputs, dt_s=4100) - 10) * 1e4

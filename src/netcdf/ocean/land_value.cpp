@@ -16,6 +16,8 @@ constexpr double kMaxUnconfirmedJumpK = 0.5;
 constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 // The same for a mean of at least a day, at the edge of the polar night.
 constexpr double kMaxPolarGradientWM2PerDegree = 7;
+constexpr double kPolarCircleDegrees = 66;
+constexpr double kMinIceLatitudeDegrees = 35;  // The Bohai Sea freezes from 37 degrees.
 
 }  // namespace
 
@@ -116,7 +118,8 @@ double LandValueLocator::get_known_value(size_t index) const {
 // A flux equals the value exactly only where it is cut off there, as sunlight is at night. That
 // needs the value among the nearest known fluxes, or a record that lies on one side of it, and
 // comes as near to it as a sunrise explains. `record_range` is that of the record's known fluxes.
-bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_range) const {
+LandValueLocator::Verdict LandValueLocator::judge_flux(size_t index,
+                                                       const ValueRange& record_range) const {
   bool has_known_value = false;
   const int64_t nx = std::ssize(grid_[kLongitude]), ny = std::ssize(grid_[kLatitude]);
   const auto point = static_cast<int64_t>(index % water_.size());
@@ -141,20 +144,33 @@ bool LandValueLocator::continues_flux(size_t index, const ValueRange& record_ran
     if (grid_[kind].size() > 1)
       cell_degrees = std::max(cell_degrees, grid_[kind][1] - grid_[kind][0]);
   }
-  if (range.is_empty() || has_known_value) return true;
+  if (range.is_empty() || has_known_value) return Verdict::kPlausible;
   const bool is_daily = records_[index / water_.size()].get_interval_s() >= kSecondsPerDay;
   const double sunrise_change =
       (is_daily ? kMaxPolarGradientWM2PerDegree : kMaxSunriseGradientWM2PerDegree) * cell_degrees *
       static_cast<double>(radius);
-  return record_range.measure_distance(value_) >= 0 &&
-         range.measure_distance(value_) <=
-             std::min(sunrise_change, record_range.maximum - record_range.minimum);
+  const double distance = range.measure_distance(value_);
+  if (record_range.measure_distance(value_) < 0 || distance > sunrise_change)
+    return Verdict::kImplausible;
+  if (distance <= record_range.maximum - record_range.minimum) return Verdict::kPlausible;
+  // An almost uniform flux has no sunrise, unless it is that of the few cells that are lit.
+  return get_absolute_latitude(index) > kPolarCircleDegrees ? Verdict::kUndecided
+                                                            : Verdict::kImplausible;
 }
 
-bool LandValueLocator::may_be_data(size_t index, const ValueRange& record_range) const {
-  if (type_.quantity == Quantity::kHeatFlux) return continues_flux(index, record_range);
-  return type_.quantity == Quantity::kTemperature &&
-         measure_distance_from_neighbours(index, /*includes_levels=*/true) <= kMaxUnconfirmedJumpK;
+LandValueLocator::Verdict LandValueLocator::judge_value(size_t index,
+                                                        const ValueRange& record_range) const {
+  if (type_.quantity == Quantity::kHeatFlux) return judge_flux(index, record_range);
+  if (type_.quantity != Quantity::kTemperature) return Verdict::kImplausible;
+  const double distance = measure_distance_from_neighbours(index, /*includes_levels=*/true);
+  if (distance <= kMaxUnconfirmedJumpK) return Verdict::kPlausible;
+  const bool may_be_frozen =
+      !type_.has_depth && get_absolute_latitude(index) >= kMinIceLatitudeDegrees;
+  return std::isnan(distance) && may_be_frozen ? Verdict::kUndecided : Verdict::kImplausible;
+}
+
+double LandValueLocator::get_absolute_latitude(size_t index) const {
+  return std::abs(grid_[kLatitude][columns_[index % columns_.size()] / grid_[kLongitude].size()]);
 }
 
 std::string LandValueLocator::format_position(size_t index) const {
@@ -190,7 +206,7 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
     other_range.add_value(masked_.values[index]);
   }
   std::vector<size_t> plausible_indexes;
-  std::optional<size_t> land_index;
+  std::optional<size_t> land_index, undecided_index;
   for (size_t index = first_index; index < first_index + water_.size(); ++index) {
     if (water_[index - first_index].wet_fraction == 0 || std::isnan(unmasked_.values[index]) ||
         !contains_value(index) || !(is_open_water(index) || std::isnan(masked_.values[index]))) {
@@ -217,11 +233,19 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
-    } else if (may_be_data(index, range)) {
+    } else if (const Verdict verdict = judge_value(index, range); verdict == Verdict::kPlausible) {
       plausible_indexes.push_back(index);
     } else {
-      land_index = index;
+      (verdict == Verdict::kUndecided ? undecided_index : land_index) = index;
     }
+  }
+  if (undecided_index && !land_index) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job's water at {} has the land_value, and no other value shows whether "
+                      "that sea is frozen or dark, or the file's land. Replace the key land_value: "
+                      "missing_value with that value makes all such cells missing, and "
+                      "missing_value = [] makes them data",
+                      format_position(*undecided_index));
   }
   // A file without land in the job's water has the job's coast and floor.
   if (!land_index) {

@@ -42,7 +42,7 @@ class LandValueLocator {
 
   // Returns `masked`, with the value as data where the job's open water or a deeper level confirms
   // it, and in all the job's water if it is plausible in each cell of a record. Fails if a
-  // confirmed temperature is implausible, or if a three-dimensional one may be either land or data.
+  // confirmed temperature is implausible, or if a value may be either land or data.
   Result<RegriddedField> restore_water_values() const;
 
   // Returns the position of a wet cell that consists of the value, if that lies far outside the
@@ -55,14 +55,17 @@ class LandValueLocator {
 
  private:
   struct ValueRange;
+  // What the other values of a record say about the value in a cell that may be land.
+  enum class Verdict { kPlausible, kUndecided, kImplausible };
 
   // An index counts through all records.
   bool contains_value(size_t index) const;
   bool consists_of_value(size_t index) const;
   bool is_open_water(size_t index) const;
   bool is_data(size_t index) const;
-  bool may_be_data(size_t index, const ValueRange& record_range) const;
-  bool continues_flux(size_t index, const ValueRange& record_range) const;
+  Verdict judge_value(size_t index, const ValueRange& record_range) const;
+  Verdict judge_flux(size_t index, const ValueRange& record_range) const;
+  double get_absolute_latitude(size_t index) const;
   double get_known_value(size_t index) const;
   Result<void> restore_record(size_t first_index, std::span<double> values) const;
   std::vector<size_t> list_neighbours(size_t index) const;
