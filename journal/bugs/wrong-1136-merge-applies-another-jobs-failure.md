@@ -4,6 +4,6 @@
 
 **Symptom.** The restored cluster had given the request ID of a continuation's predecessor another job, which failed with `nondeterministic_model`. After the merge, the continuation had no bound.
 
-**Cause and fix.** Those of [wrong-1133](wrong-1133-merge-forgets-an-ancestor.md): the ancestor's ID came to mean the other job.
+**Open.** The cause and the failed attempts are those of [wrong-1133](wrong-1133-merge-forgets-an-ancestor.md): the ancestor's ID came to mean the other job.
 
-**Test.** `PredecessorLinksTest.FailureOfAnotherJobWithTheAncestorsIdDoesNotApply`.
+**Test.** `PredecessorLinksTest.DISABLED_FailureOfAnotherJobWithTheAncestorsIdDoesNotApply`.

@@ -6,6 +6,4 @@
 
 **Cause.** The retry's tombstone still named that ID, and its default request ID implied it.
 
-**Fix.** The tombstone gets its source's new ID, and a request ID implies no source that the tombstone contradicts.
-
-**Test.** `PredecessorLinksTest.DeletedRetryFollowsItsSourceThatIsLeftOut`.
+**Outcome.** The attempts at [wrong-1133](wrong-1133-merge-forgets-an-ancestor.md) are undone. What remains of both halves is listed as wrong-1133 and wrong-1136.

@@ -6,6 +6,4 @@
 
 **Cause.** A retry that was left out left nothing.
 
-**Fix.** It gets a tombstone under a new ID, with its source and its failure's code.
-
-**Test.** `PredecessorLinksTest.RetryThatIsLeftOutKeepsItsDisproof`.
+**Open,** as a form of [wrong-1133](wrong-1133-merge-forgets-an-ancestor.md). A tombstone under a new ID fixed this case, and was undone with the other attempts.

@@ -6,6 +6,4 @@
 
 **Cause.** The replacement ID depended only on the run's ID.
 
-**Fix.** A complete job, or one whose replacement ID another has taken, gets an ID that also depends on its submission time. Its undeleted retries and its continuations of 0.5.0 still name the plain ID.
-
-**Test.** `PredecessorLinksTest.TwoJobsThatAreLeftOutShareNoTombstone`.
+**Outcome.** The attempts at [wrong-1133](wrong-1133-merge-forgets-an-ancestor.md) are undone, so a merge adds no such tombstone. The form with two clusters is one of wrong-1136.

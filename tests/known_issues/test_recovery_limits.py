@@ -22,6 +22,20 @@ def test_merge_links_no_changed_state_to_another_job() -> None:
     )
 
 
+@known_issue("wrong-1133")
+def test_merge_keeps_the_disproof_of_an_ancestor_that_is_left_out() -> None:
+    run_disabled_simulator_test(
+        "PredecessorLinksTest.DISABLED_AncestorThat*", "merge_ancestor_disproof", "protocol_test"
+    )
+
+
+@known_issue("wrong-1136")
+def test_merge_applies_no_failure_of_another_job() -> None:
+    run_disabled_simulator_test(
+        "PredecessorLinksTest.DISABLED_FailureOf*", "merge_ancestor_disproof", "protocol_test"
+    )
+
+
 @known_issue("loss-103")
 def test_recovery_from_one_of_three_disks_knows_every_run(start_cluster) -> None:
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)

@@ -51,15 +51,11 @@ std::set<std::string> RetryIndex::list_ended_retries(const std::string& run_id,
     if (const auto entry = retry_ids_.find(source_id); entry != retry_ids_.end())
       run_ids.insert(entry->second.begin(), entry->second.end());
     // A tombstone of format 5 names no source, but the default request ID of a retry does.
-    for (std::string previous_id = source_id;;) {
-      const pb::RunSummary* retry =
-          catalog_.find(compute_run_id(format_retry_request_id(previous_id)));
-      if (retry == nullptr) break;
-      // A merge has given it another source.
-      const std::string& named_id = retry->deleted_retry_source_id();
-      if (!named_id.empty() && named_id != previous_id) break;
+    for (const pb::RunSummary* retry =
+             catalog_.find(compute_run_id(format_retry_request_id(source_id)));
+         retry != nullptr;
+         retry = catalog_.find(compute_run_id(format_retry_request_id(retry->run_id())))) {
       if (!retry->disproving_failure_code().empty()) run_ids.insert(retry->run_id());
-      previous_id = retry->run_id();
     }
   }
   return run_ids;

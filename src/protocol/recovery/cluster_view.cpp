@@ -1,14 +1,11 @@
 #include "protocol/recovery/cluster_view.h"
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 
-#include "protocol/core/failure.h"
 #include "protocol/placement/cpu_classes.h"
 #include "protocol/record/record_state.h"
 #include "protocol/record/register_changes.h"
-#include "scheme/certificate/disproof.h"
 
 namespace parareal {
 namespace {
@@ -70,22 +67,6 @@ int64_t get_submission_time_ms(const pb::Register& value) {
   if (value.has_definition()) return value.definition().submitted_at_ms();
   return value.summary().is_deleted() ? value.summary().deleted_submitted_at_ms()
                                       : value.summary().index_entry().submitted_at_ms();
-}
-
-pb::Failure find_disproof(const ClusterView& view) {
-  if (disproves_bound(view.value.failure().code(), /*error_bound=*/1)) return view.value.failure();
-  const pb::RunSummary& summary = view.tombstone ? *view.tombstone : view.published;
-  // A merge may have given the code to the tombstone of a cancelled run.
-  if (!view.tombstone && summary.state() != pb::RUN_STATE_FAILED) return {};
-  return make_failure(view.tombstone ? summary.disproving_failure_code()
-                                     : summary.index_entry().disproving_failure_code(),
-                      "a recovered directory shows this failure, but lacks its message");
-}
-
-bool extends_disproof(const std::string& code, const std::string& known_code) {
-  return std::ranges::any_of(std::array{0.0, 1.0}, [&](double error_bound) {
-    return disproves_bound(code, error_bound) && !disproves_bound(known_code, error_bound);
-  });
 }
 
 void adopt_control(const pb::RunControl& control, pb::Register& value) {

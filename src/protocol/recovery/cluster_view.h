@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "protocol/recovery/source_clusters.h"
@@ -32,10 +31,6 @@ bool has_outcome(const pb::Register& value);
 bool is_provisional(const pb::RunDefinition& definition);
 // Tells apart the records that clusters have created under one ID. 0 if it is unknown.
 int64_t get_submission_time_ms(const pb::Register& value);
-// Without a code unless the cluster has failed the run, and thereby disproved bounds.
-pb::Failure find_disproof(const ClusterView& view);
-// Whether the failure `code` disproves a bound that `known_code` does not.
-bool extends_disproof(const std::string& code, const std::string& known_code);
 // Sets the run's control to `control`, which must be a later one.
 void adopt_control(const pb::RunControl& control, pb::Register& value);
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/queue/index_entry.h"
 #include "protocol/record/job_identity.h"
 #include "scheme/problem/problem.h"
 
@@ -53,108 +52,6 @@ void restore_link(const EvidenceById& all_evidence, const RecoveredRuns& runs, R
   }
 }
 
-// Whether the ID now means another submission or job than in the cluster of `rank`.
-bool is_left_out(const ClusterView& view, int rank, const RecoveredRun& kept,
-                 const EvidenceById& all_evidence) {
-  const int64_t time_ms = get_submission_time_ms(view.value);
-  if (time_ms == 0 || time_ms == get_submission_time_ms(kept.value)) return false;
-  return !view.value.has_definition() || !kept.value.has_definition() ||
-         !is_same_record({rank, &view.value.definition()},
-                         {kept.source_rank, &kept.value.definition()}, all_evidence);
-}
-
-// Unlike the plain replacement ID, it differs between the jobs that have had `run_id`.
-std::string compute_submission_id(const std::string& run_id, const pb::Register& value) {
-  return compute_replacement_id(run_id + "/" + std::to_string(get_submission_time_ms(value)));
-}
-
-// Adds or updates the tombstone of an incomplete run that is left out.
-pb::RunSummary& add_tombstone(const std::string& id, const ClusterView& view, RecoveredRuns& runs) {
-  pb::RunSummary& tombstone = *runs[id].value.mutable_summary();
-  if (!tombstone.is_deleted()) {
-    runs[id].source_rank = view.cluster->rank;
-    tombstone.set_run_id(id);
-    tombstone.set_version(view.value.summary().version() + 1);
-    tombstone.set_state(pb::RUN_STATE_CANCELLED);
-    tombstone.set_is_deleted(true);
-    tombstone.set_deleted_submitted_at_ms(get_submission_time_ms(view.value));
-    *tombstone.mutable_holders() = view.value.summary().holders();
-  }
-  for (const std::string& code :
-       {find_disproof(view).code(), get_disproving_failure_code(view.value)}) {
-    if (extends_disproof(code, tombstone.disproving_failure_code()))
-      tombstone.set_disproving_failure_code(code);
-  }
-  return tombstone;
-}
-
-// Returns the ID of the ancestor that had `run_id` in the cluster of `rank`. An incomplete one that
-// is left out gets a tombstone, through which its failure and those of its retries still apply.
-std::string relink_ancestor(const std::string& run_id, int rank, const EvidenceById& all_evidence,
-                            RecoveredRuns& runs) {
-  const auto evidence = all_evidence.find(run_id);
-  if (evidence == all_evidence.end() || !evidence->second.contains(rank)) return run_id;
-  const ClusterView view = merge_cluster_view(evidence->second.at(rank));
-  if (!is_left_out(view, rank, runs.at(run_id), all_evidence)) return run_id;
-  std::string own_id = compute_submission_id(run_id, view.value);
-  if (view.value.summary().state() == pb::RUN_STATE_COMPLETE) return own_id;
-  // Its retries and the continuations of release 0.5.0 name the plain replacement ID.
-  const std::string plain_id = compute_replacement_id(run_id);
-  const bool is_taken =
-      runs.contains(plain_id) &&
-      get_submission_time_ms(runs.at(plain_id).value) != get_submission_time_ms(view.value);
-  return add_tombstone(is_taken ? own_id : plain_id, view, runs).run_id();
-}
-
-// The failure of a retry that is deleted or left out still disproves the slices of its own source.
-void relink_disproving_retries(const EvidenceById& all_evidence, RecoveredRuns& runs) {
-  for (const auto& [run_id, evidence] : all_evidence) {
-    RecoveredRun& kept = runs.at(run_id);
-    if (pb::RunSummary& summary = *kept.value.mutable_summary();
-        !summary.deleted_retry_source_id().empty()) {
-      summary.set_deleted_retry_source_id(
-          relink_ancestor(summary.deleted_retry_source_id(), kept.source_rank, all_evidence, runs));
-    }
-    for (const auto& [rank, cluster_evidence] : evidence) {
-      if (rank == kept.source_rank) continue;
-      const ClusterView view = merge_cluster_view(cluster_evidence);
-      const pb::RetrySource& source = view.value.definition().job().retry_source();
-      std::string source_id = source.reused_slice_count() > 0 ? source.run_id() : "";
-      if (view.tombstone) source_id = view.tombstone->deleted_retry_source_id();
-      if (source_id.empty() || find_disproof(view).code().empty() ||
-          !is_left_out(view, rank, kept, all_evidence)) {
-        continue;
-      }
-      source_id = relink_ancestor(source_id, rank, all_evidence, runs);
-      add_tombstone(compute_submission_id(run_id, view.value), view, runs)
-          .set_deleted_retry_source_id(source_id);
-    }
-  }
-}
-
-void relink_ancestors(const EvidenceById& all_evidence, RecoveredRuns& runs, RecoveredRun& run) {
-  if (run.value.definition().job().unfinished_ancestors().empty()) return;
-  pb::RunDefinition& definition = *run.value.mutable_definition();
-  for (pb::UnfinishedAncestor& ancestor : *definition.mutable_job()->mutable_unfinished_ancestors())
-    ancestor.set_run_id(relink_ancestor(ancestor.run_id(), run.source_rank, all_evidence, runs));
-  // Another cluster's version of the run still has the IDs that an earlier merge has replaced.
-  for (const OtherVersion& version : run.other_versions) {
-    const pb::RunDefinition& other = version.value.definition();
-    if (other.submitted_at_ms() != definition.submitted_at_ms()) continue;
-    for (auto& ancestor : *definition.mutable_job()->mutable_unfinished_ancestors()) {
-      for (const pb::UnfinishedAncestor& named : other.job().unfinished_ancestors()) {
-        const auto value = find_register(named.run_id(), version.source_rank, all_evidence);
-        if (!value || (ancestor.run_id() != compute_replacement_id(named.run_id()) &&
-                       ancestor.run_id() != compute_submission_id(named.run_id(), *value))) {
-          continue;
-        }
-        ancestor.set_run_id(
-            relink_ancestor(named.run_id(), version.source_rank, all_evidence, runs));
-      }
-    }
-  }
-}
-
 }  // namespace
 
 void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& runs) {
@@ -168,15 +65,8 @@ void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& ru
       run.has_lost_predecessor = true;
       run.value.mutable_definition()->mutable_job()->set_predecessor_run_id(
           compute_replacement_id(predecessor_id));
-      // A job of release 0.5.0 names its ancestor only as its predecessor.
-      if (const pb::Job& job = run.value.definition().job();
-          !job.lists_ancestors() && !job.awaits_predecessor()) {
-        relink_ancestor(predecessor_id, run.source_rank, all_evidence, runs);
-      }
     }
-    relink_ancestors(all_evidence, runs, run);
   }
-  relink_disproving_retries(all_evidence, runs);
 }
 
 }  // namespace parareal

@@ -7,7 +7,7 @@ namespace parareal {
 
 // Gives each such continuation a predecessor_run_id that no run has. Its status, its start and
 // `fetch --chain` then treat the predecessor as unknown. Undoes that for a link that is intact
-// again. Likewise replaces the IDs of its unfinished ancestors, whose disproofs it keeps.
+// again.
 void check_predecessor_links(const EvidenceById& all_evidence, RecoveredRuns& runs);
 
 }  // namespace parareal

@@ -1,6 +1,7 @@
 #include "protocol/recovery/run_merge.h"
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <deque>
 #include <limits>
@@ -203,6 +204,24 @@ SliceMerge merge_slices(const RunEvidence& evidence, const std::vector<ClusterVi
   return merge;
 }
 
+// Without a code unless the cluster has failed the run, and thereby disproved bounds.
+pb::Failure find_disproof(const ClusterView& view) {
+  if (disproves_bound(view.value.failure().code(), /*error_bound=*/1)) return view.value.failure();
+  const pb::RunSummary& summary = view.tombstone ? *view.tombstone : view.published;
+  // A merge may have given the code to the tombstone of a cancelled run.
+  if (!view.tombstone && summary.state() != pb::RUN_STATE_FAILED) return {};
+  return make_failure(view.tombstone ? summary.disproving_failure_code()
+                                     : summary.index_entry().disproving_failure_code(),
+                      "a recovered directory shows this failure, but lacks its message");
+}
+
+// Whether the failure `code` disproves a bound that `known_code` does not.
+bool extends_disproof(const std::string& code, const std::string& known_code) {
+  return std::ranges::any_of(std::array{0.0, 1.0}, [&](double error_bound) {
+    return disproves_bound(code, error_bound) && !disproves_bound(known_code, error_bound);
+  });
+}
+
 // As for a retry, only the run's completion clears the doubt.
 void merge_disproof(const pb::Failure& failure, int64_t wall_time_ms, RecoveredRun& run) {
   if (!extends_disproof(failure.code(), get_disproving_failure_code(run.value))) return;
@@ -212,6 +231,17 @@ void merge_disproof(const pb::Failure& failure, int64_t wall_time_ms, RecoveredR
   run.value.mutable_summary()->set_state(pb::RUN_STATE_FAILED);
   *run.value.mutable_failure() = failure;
   run.is_reopened = false;
+}
+
+// A predecessor may have been complete at only one of the job's submissions.
+void merge_ancestors(const pb::Job& other, RecoveredRun& run) {
+  for (const pb::UnfinishedAncestor& ancestor : other.unfinished_ancestors()) {
+    pb::Job& job = *run.value.mutable_definition()->mutable_job();
+    if (std::ranges::count(job.unfinished_ancestors(), ancestor.run_id(),
+                           &pb::UnfinishedAncestor::run_id) == 0) {
+      *job.add_unfinished_ancestors() = ancestor;
+    }
+  }
 }
 
 void merge_outcome(pb::RunState published_state, int64_t wall_time_ms, RecoveredRun& run) {
@@ -309,6 +339,7 @@ void merge_kept_views(const RunEvidence& evidence, const std::vector<ClusterView
             ? is_same_record(get_definition(view), get_definition(definition_view), all_evidence)
             : may_be_same_submission(view.value, chosen.value)) {
       merge_disproof(find_disproof(view), wall_time_ms, run);
+      merge_ancestors(view.value.definition().job(), run);
     }
   }
   if (slices.conflict_index)
