@@ -12,6 +12,7 @@ were exact, of which 17 had been wrong, but 23 were refused. In 500 regions of r
 **Fix.** Beyond 35° of latitude such a cell is undecided, and its record is refused unless another cell contradicts the value, as in wrong-1154's fix. Reading it as data would
 be wrong for a sea that the file lacks, such as the Caspian.
 
-**Cost.** Of the 44 generated series, which 0.5.0 read correctly, 42 now need `missing_value = []`; 39 of them had been wrong. Of the 500 real regions, 24 more are refused; of the 19 with a known truth, 10 had been wrong.
+**Cost.** Of the 44 generated series, which 0.5.0 read correctly, 42 now need `missing_value = []`; 39 of them had been wrong. Of the 500 real regions, an independent test counted 22 more refusals; of the 15 with a known truth, 7 had been wrong.
+It also found that the earlier sweep's reference had zeros on land in its files with ice (promise-1272), so the attempt's figures above may be off.
 
 **Test.** `test_fjord_of_zeros_is_land_only_where_it_cannot_freeze`.

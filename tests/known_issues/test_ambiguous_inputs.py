@@ -9,9 +9,11 @@ from support.netcdf_files import (
     CommandSolver,
     make_dataset,
     make_records,
+    read_first_record,
     read_flux,
     read_initial_state,
     write_basin,
+    write_daily_forcing,
     write_flux,
 )
 from support.scenarios import assert_promise, known_issue
@@ -115,3 +117,11 @@ def test_mean_of_januaries_without_years_in_its_history_starts_in_january(tmp_pa
 def test_land_beside_a_small_flux_of_one_sign_is_no_flux_of_zero(solver: CommandSolver) -> None:
     fluxes = read_coastal_fluxes(solver, np.where(AXES["lon"] < 13, 0, 20 * (AXES["lon"] - 12)))
     assert_promise(fluxes[2] == 20, fluxes)
+
+
+@known_issue("wrong-1154")
+def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(solver: CommandSolver) -> None:
+    rows = np.arange(10)[:, None] + np.zeros(6)
+    forcing = ("surface_heat_flux", rows % 9 == 0, np.stack([np.where(rows == 0, 12, 0)] * 2), 61)
+    fluxes = read_first_record(solver, write_daily_forcing(solver, *forcing, land_value=0))
+    assert_promise(np.abs(fluxes[9]).max() < 1e-3, fluxes[9])

@@ -375,19 +375,37 @@ def test_later_record_does_not_thaw_a_frozen_bay(solver: CommandSolver) -> None:
     assert read_first_record(solver, inputs)[2, 2] == pytest.approx(0, abs=1e-3)
 
 
-def read_undecided_record(solver: CommandSolver, *forcing: object) -> np.ndarray:
+def read_undecided_record(solver: CommandSolver, *forcing: object, **keys: object) -> np.ndarray:
     """Expects a refusal of land_value, and follows its advice for zeros that are data."""
-    error = solver.read_refusal(write_daily_forcing(solver, *forcing, land_value=0))
+    error = solver.read_refusal(write_daily_forcing(solver, *forcing, land_value=0, **keys))
     assert "frozen or dark, or the file's land" in error
-    assert "missing_value = []" in error
-    return read_first_record(solver, write_daily_forcing(solver, *forcing, missing_value=[]))
+    assert "missing_value = []. That key alone suffices only if the file has the job's" in error
+    inputs = write_daily_forcing(solver, *forcing, missing_value=[], **keys)
+    return read_first_record(solver, inputs)
 
 
-def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(solver: CommandSolver) -> None:
+def test_dark_sea_gets_no_daily_mean_sunlight_from_a_few_lit_cells(solver: CommandSolver) -> None:
     rows = np.arange(10)[:, None] + np.zeros(6)
-    records = np.stack([np.where(rows == 0, 12, 0)] * 2)
-    fluxes = read_undecided_record(solver, "surface_heat_flux", rows % 9 == 0, records, 61)
+    forcing = ("surface_heat_flux", rows % 9 == 0, np.stack([np.where(rows == 0, 12, 0)] * 3), 61)
+    fluxes = read_undecided_record(solver, *forcing, convention="daily-means")
     assert np.abs(fluxes[9]).max() < 1e-3
+
+
+def test_land_of_an_instant_polar_flux_needs_no_other_key(solver: CommandSolver) -> None:
+    rows = np.arange(10)[:, None] + np.zeros(6)
+    records = np.stack([np.where(rows < 9, 12, 0)] * 2)  # The file has land in the last row.
+    inputs = write_daily_forcing(
+        solver, "surface_heat_flux", (rows != 8), records, 61, land_value=0
+    )
+    assert read_first_record(solver, inputs)[9, 0] == pytest.approx(12, abs=0.1)
+
+
+def test_land_value_far_from_freezing_is_no_ice(solver: CommandSolver) -> None:
+    rows = np.arange(10)[:, None] + np.zeros(6)
+    records = np.stack([np.where(rows == 0, 6, 50)] * 2)
+    forcing = ("surface_temperature", rows % 9 == 0, records, 60)
+    inputs = write_daily_forcing(solver, *forcing, land_value=50)
+    assert read_first_record(solver, inputs)[9, 0] == pytest.approx(6, abs=1e-3)
 
 
 def test_fjord_of_zeros_is_land_only_where_it_cannot_freeze(solver: CommandSolver) -> None:

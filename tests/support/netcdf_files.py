@@ -167,11 +167,11 @@ def write_daily_forcing(
     latitude: float,
     **keys: object,
 ) -> dict[str, object]:
-    """Returns the inputs of a basin with daily `records` [time][y][x], whose land is 0."""
+    """Returns a basin with daily `records` [time][y][x], which have land_value or 0 on land."""
     axes = {"lat": latitude + np.arange(len(is_water)), "lon": 10.0 + np.arange(is_water.shape[1])}
-    dataset = make_dataset(np.where(is_water, records, 0)[:, None], **axes)
+    dataset = make_dataset(np.where(is_water, records, keys.get("land_value", 0))[:, None], **axes)
     dataset["time"] = ("time", np.arange(len(records)), {"units": "days since 2019-1-1"})
-    keys |= {"convention": "instants", "allow_missing": True}
+    keys = {"convention": "instants", "allow_missing": True} | keys
     if name == "surface_heat_flux":
         keys |= {"units": "W/m2", "positive": "down"}
     basin = write_basin(solver, np.where(is_water, 10, np.nan), **axes)

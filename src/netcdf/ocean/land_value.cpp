@@ -154,8 +154,8 @@ LandValueLocator::Verdict LandValueLocator::judge_flux(size_t index,
     return Verdict::kImplausible;
   if (distance <= record_range.maximum - record_range.minimum) return Verdict::kPlausible;
   // An almost uniform flux has no sunrise, unless it is that of the few cells that are lit.
-  return get_absolute_latitude(index) > kPolarCircleDegrees ? Verdict::kUndecided
-                                                            : Verdict::kImplausible;
+  const bool may_be_dark = is_daily && get_absolute_latitude(index) > kPolarCircleDegrees;
+  return may_be_dark ? Verdict::kUndecided : Verdict::kImplausible;
 }
 
 LandValueLocator::Verdict LandValueLocator::judge_value(size_t index,
@@ -164,8 +164,8 @@ LandValueLocator::Verdict LandValueLocator::judge_value(size_t index,
   if (type_.quantity != Quantity::kTemperature) return Verdict::kImplausible;
   const double distance = measure_distance_from_neighbours(index, /*includes_levels=*/true);
   if (distance <= kMaxUnconfirmedJumpK) return Verdict::kPlausible;
-  const bool may_be_frozen =
-      !type_.has_depth && get_absolute_latitude(index) >= kMinIceLatitudeDegrees;
+  const bool may_be_frozen = !type_.has_depth && std::abs(value_) <= kMaxLandValueJumpK &&
+                             get_absolute_latitude(index) >= kMinIceLatitudeDegrees;
   return std::isnan(distance) && may_be_frozen ? Verdict::kUndecided : Verdict::kImplausible;
 }
 
@@ -240,12 +240,14 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
     }
   }
   if (undecided_index && !land_index) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the job's water at {} has the land_value, and no other value shows whether "
-                      "that sea is frozen or dark, or the file's land. Replace the key land_value: "
-                      "missing_value with that value makes all such cells missing, and "
-                      "missing_value = [] makes them data",
-                      format_position(*undecided_index));
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the job's water at {} has the land_value, and no other value shows whether "
+        "that sea is frozen or dark, or the file's land. Replace the key land_value: "
+        "by missing_value with that value if it only marks land; otherwise give the file "
+        "missing values on land, and set missing_value = []. That key alone suffices only "
+        "if the file has the job's coast and grid",
+        format_position(*undecided_index));
   }
   // A file without land in the job's water has the job's coast and floor.
   if (!land_index) {
