@@ -5,9 +5,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray
+from support.harness import Client, write_job
 from support.netcdf_files import (
     CommandSolver,
     make_dataset,
+    make_input,
     make_records,
     read_first_record,
     read_flux,
@@ -125,3 +127,24 @@ def test_dark_sea_gets_no_sunlight_from_a_few_lit_cells(solver: CommandSolver) -
     forcing = ("surface_heat_flux", rows % 9 == 0, np.stack([np.where(rows == 0, 12, 0)] * 2), 61)
     fluxes = read_first_record(solver, write_daily_forcing(solver, *forcing, land_value=0))
     assert_promise(np.abs(fluxes[9]).max() < 1e-3, fluxes[9])
+
+
+@known_issue("wrong-1250")
+def test_mean_of_last_days_that_leap_days_have_moved_starts_in_its_month(tmp_path: Path) -> None:
+    history = "ncra t_201901.nc t_202001.nc t_202101.nc input.nc"
+    dataset = make_records(["2020-02-01T02"], [10]).assign_attrs(history=history)
+    result, _ = read_initial_state(tmp_path, dataset, {"convention": "monthly-means"})
+    assert_promise(result.time.values[0].month == 1, result.time.values)
+
+
+@known_issue("input-1252")
+def test_one_record_at_noon_of_a_last_day_keeps_its_date(tmp_path: Path) -> None:
+    dataset = make_records(["2019-03-31T12"], [10])
+    dataset.assign_attrs(history="ncra -d time,2,2 t_2019.nc input.nc").to_netcdf(
+        tmp_path / "input.nc"
+    )
+    inputs = {"initial_temperature": make_input(convention="monthly-means")}
+    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model={"inputs": inputs})
+    process = Client().run("inputs", job_path, exit_code=None)
+    assert process.returncode == 0 or "start_date" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)

@@ -95,6 +95,7 @@ def test_energy_beside_a_gap_needs_its_period_or_bounds(tmp_path: Path) -> None:
         ("2001-07-17", "ncra a.nc b.nc\ncdo select,name=thetao t_200101.nc t_200201.nc a.nc"),
         ("2000-07-17", "ncra v20200315_2000.nc v20200315_2001.nc input.nc"),
         ("2000-07-17", "ncra a.nc b.nc input.nc"),
+        ("2004-07-02", "ncra -d time,0,9 januaries.nc input.nc"),
     ],
 )
 def test_mean_of_januaries_in_another_month_needs_start_date(

@@ -419,6 +419,13 @@ def test_fjord_of_zeros_is_land_only_where_it_cannot_freeze(solver: CommandSolve
     assert read_first_record(solver, tropical_inputs)[4, 0] == pytest.approx(6, abs=1e-3)
 
 
+def test_only_sea_that_a_file_lacks_needs_missing_value(solver: CommandSolver) -> None:
+    is_water = np.arange(6) + np.zeros((5, 1)) > 0
+    forcing = ("surface_temperature", is_water, np.zeros((2, 5, 6)), 42)
+    inputs = write_daily_forcing(solver, *forcing, land_value=0)
+    assert "that sea is frozen" in solver.read_refusal(inputs)
+
+
 def test_sea_that_a_warm_file_lacks_needs_missing_value(solver: CommandSolver) -> None:
     axes = {"lat": AXES["lat"], "lon": np.arange(10.0, 22)}
     surface = make_dataset(np.where(axes["lon"] < 17, 0, 18), **axes)

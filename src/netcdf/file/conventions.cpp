@@ -67,6 +67,7 @@ std::vector<std::vector<std::string>> list_dimension_options(const std::string& 
 struct HistoryCommand {
   std::string text;
   bool selects_times = false;
+  bool selects_one_record = false;
   bool has_unknown_hyperslab = false;  // Of a dimension that is not among the spatial ones.
 };
 
@@ -85,9 +86,12 @@ std::vector<HistoryCommand> list_history_commands(const Variable& variable, cons
     for (const std::vector<std::string>& fields : list_dimension_options(line)) {
       if (!contains_any(line, {"ncrename "})) {
         command.has_unknown_hyperslab |= !spatial_names.contains(fields[0]);
-        command.selects_times |=
+        const bool is_time =
             is_time_dimension_name(fields[0]) ||
             std::ranges::count(time.get_dimensions(), fields[0], &Dimension::name) > 0;
+        command.selects_times |= is_time;
+        command.selects_one_record |=
+            is_time && (fields.size() == 2 || (fields.size() == 3 && fields[1] == fields[2]));
       } else if (fields.size() == 2 && spatial_names.contains(fields[1])) {
         spatial_names.insert(fields[0].substr(fields[0].starts_with('.') ? 1 : 0));
       }
@@ -228,7 +232,7 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
   bool has_mean = false, has_stride = false, has_fractional_year = false, has_known_years = false;
   std::set<std::string> averaged_paths;  // The files whose records were all averaged.
   // A selection follows the mean of its result.
-  for (const auto& [line, selects_times, has_unknown_hyperslab] :
+  for (const auto& [line, selects_times, selects_one_record, has_unknown_hyperslab] :
        list_history_commands(variable, time)) {
     if (!has_mean && contains_any(line, {"settaxis", "time=array("})) break;
     bool is_ncwa = false, is_mean = false, is_concatenation = false;
@@ -246,7 +250,7 @@ RecordAveraging identify_record_averaging(const Variable& variable, const Variab
     }
     const CommandPaths paths = parse_command_paths(words);
     if (!is_mean && !averaged_paths.contains(paths.output)) continue;
-    has_known_years |= selects_times;
+    has_known_years |= selects_one_record;
     if (is_mean || (is_concatenation && !selects_times)) {
       has_fractional_year |= has_fractional_mean_year(paths.inputs, stamp_year);
       has_known_years |= std::ranges::any_of(paths.inputs, [&](const std::string& path) {

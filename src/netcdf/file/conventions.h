@@ -15,7 +15,7 @@ enum class TimeMethod { kUndeclared, kInstant, kStatistic };
 // Whether NCO has averaged records, and with them their stamps and bounds. A stride of a year
 // selects, for example, all Januaries. With kFractionalYear, the names of the averaged files repeat
 // in years whose mean is no integer, or several names have no year. With kUnknownYears, the mean is
-// of files whose names lack the year of its stamp, without a selection of times.
+// of files whose names lack the year of its stamp, without a selection of one record.
 enum class RecordAveraging { kNone, kUnstrided, kUnknownYears, kFractionalYear, kStrided };
 
 struct Direction {

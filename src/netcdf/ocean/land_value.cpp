@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <string_view>
 #include <utility>
 
 namespace parareal::netcdf {
@@ -18,6 +19,11 @@ constexpr double kMaxSunriseGradientWM2PerDegree = 35;
 constexpr double kMaxPolarGradientWM2PerDegree = 7;
 constexpr double kPolarCircleDegrees = 66;
 constexpr double kMinIceLatitudeDegrees = 35;  // The Bohai Sea freezes from 37 degrees.
+constexpr std::string_view kUndecidedValueAdvice =
+    "Replace the key land_value: by missing_value with that value if it only marks land; otherwise "
+    "give the file missing values on land, and set missing_value = []. That key alone suffices "
+    "only "
+    "if the file has the job's coast and grid";
 
 }  // namespace
 
@@ -223,13 +229,12 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
                           format_position(index), kMaxLandValueJumpK);
       }
       if (type_.quantity == Quantity::kTemperature &&
-          other_range.measure_distance(value_) > kMaxTemperatureJumpK) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the land_value fills the job's water at {}, over {:g} K from all other "
-                          "temperatures, so the file has land there, or that sea is frozen. "
-                          "Replace the key land_value: missing_value with that value makes all "
-                          "such cells missing, and missing_value = [] makes them data",
-                          format_position(index), kMaxTemperatureJumpK);
+          (other_range.is_empty() || other_range.measure_distance(value_) > kMaxTemperatureJumpK)) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the land_value fills the job's water at {}, and no other temperature "
+            "lies within {:g} K, so the file has land there, or that sea is frozen. {}",
+            format_position(index), kMaxTemperatureJumpK, kUndecidedValueAdvice);
       }
     } else if (type_.quantity == Quantity::kSpeed) {
       values[index] = 0;  // It means the same as a missing value, and may differ between records.
@@ -240,14 +245,10 @@ Result<void> LandValueLocator::restore_record(size_t first_index, std::span<doub
     }
   }
   if (undecided_index && !land_index) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the job's water at {} has the land_value, and no other value shows whether "
-        "that sea is frozen or dark, or the file's land. Replace the key land_value: "
-        "by missing_value with that value if it only marks land; otherwise give the file "
-        "missing values on land, and set missing_value = []. That key alone suffices only "
-        "if the file has the job's coast and grid",
-        format_position(*undecided_index));
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job's water at {} has the land_value, and no other value shows whether "
+                      "that sea is frozen or dark, or the file's land. {}",
+                      format_position(*undecided_index), kUndecidedValueAdvice);
   }
   // A file without land in the job's water has the job's coast and floor.
   if (!land_index) {
