@@ -8,6 +8,6 @@
 
 **Fix.** Only the selection of one record is.
 
-**Cost.** The mean of a range needs `start_date` unless its stamp lies in the middle of a month, or on its first or last day.
+**Cost.** The mean of a range needs `start_date` unless its stamp lies in the middle of a month, or on its first or last day. So does one record that was selected in another way than by its index (input-1282).
 
 **Test.** A case of `test_mean_of_januaries_in_another_month_needs_start_date`.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a record is refused too.
 
-**Cost.** A sea that is exactly 0 °C everywhere in one record needs another key, even if the run does not use that record. The same check reported that for wrong-1213's refusal, as input-1253.
+**Cost.** A sea that is exactly 0 °C everywhere in one record is refused, even if the run does not use that record, and the file must then be rewritten unless it has the job's coast and grid (wrong-1281). The same check reported that for wrong-1213's refusal, as input-1253.
 A frozen sea and one that the file lacks have equal bytes in that record.
 
 **Test.** `test_only_sea_that_a_file_lacks_needs_missing_value`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only means of a day or more can be undecided, and the message states when each key is right.
 
-**Cost.** wrong-1154 stays open for instants.
+**Cost.** wrong-1154 stays open for instants. Daily means still have no right key: [wrong-1280](wrong-1280-daily-sunlight-has-no-right-key.md).
 
 **Test.** `test_land_of_an_instant_polar_flux_needs_no_other_key`.

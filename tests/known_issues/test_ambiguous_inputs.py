@@ -7,6 +7,7 @@ import pytest
 import xarray
 from support.harness import Client, write_job
 from support.netcdf_files import (
+    STILL_LAYER,
     CommandSolver,
     make_dataset,
     make_input,
@@ -137,14 +138,43 @@ def test_mean_of_last_days_that_leap_days_have_moved_starts_in_its_month(tmp_pat
     assert_promise(result.time.values[0].month == 1, result.time.values)
 
 
+def assert_job_is_accepted(directory: Path, model: dict[str, object], expected_cause: str) -> None:
+    job_path = write_job(directory / "job.toml", steps=1, slices=1, model=model)
+    process = Client().run("inputs", job_path, exit_code=None)
+    assert process.returncode == 0 or expected_cause in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+def assert_record_needs_no_start_date(directory: Path, stamp: str, history: str) -> None:
+    make_records([stamp], [10]).assign_attrs(history=history).to_netcdf(directory / "input.nc")
+    inputs = {"initial_temperature": make_input(convention="monthly-means")}
+    assert_job_is_accepted(directory, {"inputs": inputs}, "start_date")
+
+
 @known_issue("input-1252")
 def test_one_record_at_noon_of_a_last_day_keeps_its_date(tmp_path: Path) -> None:
-    dataset = make_records(["2019-03-31T12"], [10])
-    dataset.assign_attrs(history="ncra -d time,2,2 t_2019.nc input.nc").to_netcdf(
-        tmp_path / "input.nc"
-    )
-    inputs = {"initial_temperature": make_input(convention="monthly-means")}
-    job_path = write_job(tmp_path / "job.toml", steps=1, slices=1, model={"inputs": inputs})
-    process = Client().run("inputs", job_path, exit_code=None)
-    assert process.returncode == 0 or "start_date" in process.stderr, process.stderr
-    assert_promise(process.returncode == 0, process.stderr)
+    history = "ncra -d time,2,2 t_2019.nc input.nc"
+    assert_record_needs_no_start_date(tmp_path, "2019-03-31T12", history)
+
+
+@known_issue("input-1282")
+def test_one_record_that_cdo_has_selected_keeps_its_date(tmp_path: Path) -> None:
+    history = "ncra one.nc input.nc\ncdo seltimestep,3 all.nc one.nc"
+    assert_record_needs_no_start_date(tmp_path, "2019-03-05", history)
+
+
+@known_issue("wrong-1280")
+def test_sea_that_is_lit_on_a_later_day_is_no_land(solver: CommandSolver) -> None:
+    rows = np.arange(10)[:, None] + np.zeros(6)
+    records = np.stack([np.where(rows == 0, 12, 0), np.where(rows == 0, 12, 5)])
+    forcing = ("surface_heat_flux", rows % 9 == 0, records, 61)
+    inputs = write_daily_forcing(solver, *forcing, land_value=0, convention="daily-means")
+    assert_job_is_accepted(solver.directory, STILL_LAYER | {"inputs": inputs}, "frozen or dark")
+
+
+@known_issue("wrong-1281")
+def test_sea_that_freezes_on_a_later_day_is_no_land(solver: CommandSolver) -> None:
+    is_water = np.arange(6) + np.zeros((5, 1)) > 0
+    records = np.reshape([2, 1, 0], (-1, 1, 1)) + np.zeros((5, 6))
+    inputs = write_daily_forcing(solver, "surface_temperature", is_water, records, 60, land_value=0)
+    assert_job_is_accepted(solver.directory, STILL_LAYER | {"inputs": inputs}, "sea is frozen")
