@@ -117,6 +117,7 @@ open ones.
 | [fault-tests](fault-tests.md) | Do the guarantees hold on real processes under faults? |
 | [night-histories](night-histories.md) | Do the guarantees hold when a night uses every feature at once? |
 | [final-check](final-check.md) | Does 0.5.0 keep its promises, and which tests became weaker? |
+| [final-check-0.6.0](final-check-0.6.0.md) | Does 0.6.0 keep its promises after its last fixes? |
 | [certificate-audit](certificate-audit.md) | Do the proof and the cost accounting match the code? |
 | [upgrade](upgrade.md) | Does a new release open what an earlier one stored? |
 | [releases-and-invariants](releases-and-invariants.md) | How are releases numbered, which terms were renamed, and which invariants are asserted? |

@@ -33,3 +33,6 @@ failed. Those were not traced; a restart during such an outage is [hang-15](hang
 simulated, so they cannot be counted.
 
 **After 906f353.** The simulated operator no longer falls back after a refusal, or awaits delayed requests: see [removal-fence](../removal-fence.md).
+
+**At 2b868087,** 1 of 20,000 new seeds failed. In 1613214, all nodes restart, and one of a run's five holders is destroyed before it returns. The run gets 503 with the advice to remove that node, which the operator does not do.
+Two of the other holders share a failure domain, so this is probably [hang-15](hang-15-dead-holders-dropped.md); it was not scripted.
