@@ -18,9 +18,9 @@ All ran on one host of 32 cores, mostly at a load of 50 to 100.
 
 After cecbd24b, the relinking of [wrong-1133](bugs/wrong-1133-merge-forgets-an-ancestor.md) was undone, and refusals of inputs were added. Only the cases of recovery and inputs, and 186 runs of random merges, were repeated for those.
 
-**Failed set-ups.** Sandboxes that start together wait for one lock of the kernel's mounts, so cases with many launches exceeded their timeouts. Seven of the nine pass with less load.
+**Failed set-ups.** Sandboxes that start together wait for one lock of the kernel's mounts, so cases with many launches exceeded their timeouts. Eight of the nine pass with less load.
 hang-120's set-up also has a race: a second run sometimes starts beside a limit of one, in 2 of 16 trials and 6 of 16 at 2b868087.
-One case of loss-132 allows 25 s to recompute about 150 launches, and fails, as it now does at 2b868087. That of promise-133 had not ended after 400 s.
+The ninth, of loss-132, allows 25 s to recompute a released state. It failed twice with about 150 launches to repeat, as it did once at 2b868087. With 200 s, one trial of 95 launches was delivered.
 
 **What failed.** Most bugs that the tests of fixes found were caused by those fixes. Three kinds of rule were built and then undone, since each traded one wrong answer for another: guesses about which restart file a
 model reads (hang-902), about which zeros are land (input-232), and the renaming of links in a merge (wrong-1133). Changes that only refuse caused no new silent error by themselves, but left some valid files without a key (wrong-1280, wrong-1281).
